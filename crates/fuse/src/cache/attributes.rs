@@ -125,6 +125,7 @@ pub struct Demand {
     /// This mount's changes to it that are under way.
     changes: u32,
     has_unseen_users: bool,
+    pub(super) kept_until: Time,
     /// Until then every walk through it is to be seen.
     watched_until: Time,
     /// The kernel has asked for its access control list, as it does for any user but the owner.
@@ -208,7 +209,9 @@ impl Caches {
                 return false;
             }
         }
-        self.with_inode(attr.ino, |inode| inode.demand.has_unseen_users = true);
+        self.with_inode(attr.ino, |Inode { demand, .. }| {
+            (demand.has_unseen_users, demand.kept_until) = (true, until)
+        });
         let (is_directory, late_until) = (attr.kind == Kind::Dir, Time::default());
         let new = Lifetime { node, values, is_directory, until, late_until, is_ending: false };
         let lifetime = attributes.lifetimes.entry(attr.ino).or_insert(new);
@@ -242,6 +245,18 @@ impl Caches {
     pub(super) fn expect_more_moves(&self, dir: Ino) {
         let until = self.host.now() + MOVES_RECUR_WITHIN;
         self.with_inode(dir, |inode| inode.demand.watched_until = until);
+    }
+
+    /// The directories for which a census that began now would do. Each has the end of its last lifetime, which shows
+    /// whether it has had another since.
+    pub(super) fn awaiting_census(&self) -> Vec<(Ino, Time)> {
+        let (inodes, attributes) = (self.inodes.borrow(), self.attributes.borrow());
+        let awaits = |(ino, inode): &(&Ino, &Inode)| {
+            inode.demand.has_unseen_users
+                && inode.told().kind == Kind::Dir
+                && !attributes.lifetimes.contains_key(ino)
+        };
+        inodes.iter().filter(awaits).map(|(ino, inode)| (*ino, inode.demand.kept_until)).collect()
     }
 
     /// A census has seen them all finish.

@@ -126,13 +126,18 @@ impl Caches {
         self.expect_more_moves(ino);
         self.end_lifetime(ino).await;
         if self.has_unseen_users(ino)
+            && let dirs = self.awaiting_census()
             && let Some(Ok(suspects)) = self.survey_threads.run(|_| census::suspects(false)).await
         {
             // Unlike that list, a look may be behind some thread's `execve`, and that be waiting for us.
             let census =
                 self.survey_threads.run(move |_| census::outwait_steps(&suspects, PUSH_LIMIT));
             if self.host.timeout(PUSH_LIMIT, census).await == Ok(Some(true)) {
-                self.clear_unseen_users(ino);
+                for (dir, until) in dirs {
+                    if self.with_inode(dir, |it| it.demand.kept_until) == Some(until) {
+                        self.clear_unseen_users(dir);
+                    }
+                }
             }
         }
         self.landed_if(|step| step == Some(dir)).await;
