@@ -2,6 +2,47 @@
 
 The runs behind the verdicts of [docs/promises.md](../docs/promises.md), which says what the recorders do. They are not part of this repository.
 
+## For 0.3.0
+
+**Problem.** Attributes had got their lifetimes back, moves were followed by new rules, and the data path had gained threads. A model that had written none of that recorded the promises again, with fresh seeds.
+These were debug builds, on eight shared cores beside other clusters, at load averages of 120 to 180. The machine had about 5,000 threads.
+
+| Build | Its last commit |
+|---|---|
+| D | "Record what the data path gained in the end, and what it missed" |
+| E | "Let no write wait for a barrier that it does not need" |
+| F | "Take one census for a run of moves out of a directory" |
+
+| Build | Seed | Faults | Operations | Breaches | Median publish by moving directories, for three jobs |
+|---|---|---|---|---|---|
+| D | 82036 | all 18 kinds | 2,341,167 | X12 2,695; X3 1,232; slow moves 213; K8 12 | 1.9 to 3.0 s |
+| 0.2.0 | 82047 | none, 40 s | 68,504 | X12 234 | 0.24 to 0.37 s |
+| E | 82047 | the same | 83,100 | X12 191; slow moves 38 | 2.0 to 4.8 s |
+| E, with no reader at nice 19 | 82047 | the same | 123,968 | X12 277; slow moves 17 | 2.1 to 4.6 s |
+| F | 82047 | the same | 66,497 | X12 162; slow moves 27; a lock wait of 4.05 s | 2.2 to 3.8 s |
+
+Each read everything back and ended with a clean `baton fsck`. Every X3 was on a node that had been killed; the judge labels 28 of them K3. The third and fifth runs are incomplete: neither got as far as reading a replaced file (D9).
+
+**Slow moves are a regression, and are open.** Renames and exchanges of directories on healthy nodes took 4 to 10.2 s, with faults and without. Renames of files were as quick as on 0.2.0.
+
+- Our first guess was the starved reader, for which a move now waits. The fourth run rules that out.
+- Our second was the [census of threads](attribute-lifetimes.md) that a move takes. F takes only one for a run of moves, and is no quicker. Most directories move only once in 40 s, but the job that repeats its moves was as slow.
+- In 79 samples of a further run on F, the seven daemons together had on average 0.65 survey threads runnable, 5.5 mount threads runnable, and 1.2 threads waiting for a directory's lock to drop a name.
+  So a move may just take more turns of threads that lack a CPU. We did not trace that, bisect, or try a quiet machine.
+
+**K8.** All 12 were on a node with no fault of its own, while two others were dead. In the worst, a rename returned after 2.5 s, and `getcwd` gave the old path until the program changed directory 2.7 s later.
+That was 8 to 11 s after the two had died. Probably the mover stopped waiting for that mount after 2 s. We did not learn what held the mount up.
+
+**The scripts for old bugs.** Of the 139, 131 found the system right. C1c, C5, O6 and W5 were stopped for lack of time, and have no verdict. Those for admin, security and set-up ran on D, N1 to N4 and O5 to O9 on F, and the rest on E. None was changed.
+
+| Script | What it showed |
+|---|---|
+| M8 | Its slowest rename took 255 ms, against a limit of 250. |
+| R1b | Its unlinks on a full cluster did not end in 60 s, and worked after a restart. Its reads were right. Both this and M8 have failed under load before, and neither was repeated. |
+| F10, A19 | Departures. |
+
+The five scripts for the prototypes' deadlocks, stalls and broken lease were right on D. **Not repeated:** blackouts, absences, lapses, the controls, and faults on any build after D.
+
 ## After the work on blackouts, reloads and moves
 
 **Problem.** The rules for voting after a restart, for reloads and for following a directory's move had all changed. A model that had written none of them recorded the promises again, with fresh seeds.
