@@ -28,7 +28,11 @@ Each read everything back and ended with a clean `baton fsck`. Every X3 was on a
 - Our first guess was the starved reader, for which a move now waits. The fourth run rules that out.
 - Our second was the [census of threads](attribute-lifetimes.md) that a move takes. F takes only one for a run of moves, and is no quicker. Most directories move only once in 40 s, but the job that repeats its moves was as slow.
 - In 79 samples of a further run on F, the seven daemons together had on average 0.65 survey threads runnable, 5.5 mount threads runnable, and 1.2 threads waiting for a directory's lock to drop a name.
-  So a move may just take more turns of threads that lack a CPU. We did not trace that, bisect, or try a quiet machine.
+  So a move may just take more turns of threads that lack a CPU. We did not trace that, or bisect.
+- With the machine otherwise quiet, and eight cores for each build, the three medians were 0.26 to 0.43 s against 0.2.0's 0.06 to 0.08, and the longest 2.9 s against 0.3. So load only enlarges it.
+
+That was on the final code, "List the waits that lifetimes and lasting absences bring". So was a run with all 18 faults and seed 90817. Its 3.8 million operations lost nothing, and `fsck` was clean.
+It showed X12 2,723 times, old mappings on killed nodes (X3) 2,108 times, and K8 twice on paused nodes. Four renames waited over 4 s beside faults, the longest 4.8 s.
 
 **K8.** All 12 were on a node with no fault of its own, while two others were dead. In the worst, a rename returned after 2.5 s, and `getcwd` gave the old path until the program changed directory 2.7 s later.
 That was 8 to 11 s after the two had died. Probably the mover stopped waiting for that mount after 2 s. We did not learn what held the mount up.

@@ -22,3 +22,18 @@ A commit went from 2.1 to 2.4 bare ones to **1.5 to 1.6**.
 "Stay awake for a turn at a contended lock", and was removed. The disk thread's own share is within the spread too, but the only steady variant had it.
 
 **`locks` did not move, where the target was twice.** A trace at 10 ms round trips shows three for each increment, which is the floor: the write's commit, and the unlock on its way to the next holder.
+
+## What it costs elsewhere
+
+The final code of 0.3.0, with and without the call in `Streak::note`: release builds on a quiet machine, three short alternating runs.
+
+| | Polling | None |
+|---|---|---|
+| `tar x` of 1,000 files, s | 6.1; 5.6; 5.9 | 5.4; 5.5; 5.3 |
+| its daemons' CPU, s | 28; 30; 31 | 11; 10; 11 |
+| increments under a lock, a second | 781; 798; 781 | 707; 603; 601 |
+| CPU for each, ms | 7.6; 7.3; 7.7 | 3.9; 4.3; 4.3 |
+| appends a second | 3,287; 3,460; 3,219 | 3,027; 3,338; 3,032 |
+| CPU for each, ms | 2.4; 2.4; 2.4 | 1.9; 1.7; 1.9 |
+
+So it gains locks 30% and appends 8%, and costs `tar` a tenth of its speed and nearly three times the CPU. It is still on. The rule should leave `tar` out, or go.

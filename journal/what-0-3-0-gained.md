@@ -79,8 +79,8 @@ These ran once, on 0.3.0 alone. So did [`baton cp` and `baton rm`](copying-and-r
 
 None of these causes was isolated.
 
-- **Runs of commits cost more CPU,** three times as much under `tar` and twice under a lock, and neither is faster for it. We suspect [the replicas' polling](staying-awake-through-a-streak.md),
-  which was chosen on `commit`. Time `tar` and `locks` without it next.
+- **Runs of commits cost more CPU,** three times as much under `tar` and twice under a lock, and neither is faster for it. The cause is [the replicas' polling](staying-awake-through-a-streak.md),
+  which was chosen on `commit`.
 - **A lock's p99 doubled** in the two quiet runs.
 - **`stream` read two fifths slower** in the two quiet runs, though the ranges overlap. The disk cache now writes what is read, and here all eight share one disk. [One mount's reads](data-lanes.md) raised the same suspicion.
 - **Flat-out `shot` varies almost threefold,** and only its best run matches the 167 of [the benchmarks' build](../docs/benchmarks.md).
