@@ -16,7 +16,11 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use baton_os::Rights;
 use baton_rpc::Rpc;
-use baton_wire::{Call, Role, map::VOTERS};
+use baton_wire::{
+    Call, Role,
+    limits::{self, Limits},
+    map::VOTERS,
+};
 use indicatif::{ProgressBar, ProgressFinish};
 
 use self::{
@@ -71,7 +75,8 @@ Run it on the machine where `baton init` ran, which has the cluster's authority.
 
 Examples:
   baton invite --nodes 40
-  baton invite --workstations --minutes 10")]
+  baton invite --workstations --minutes 10
+  baton invite --workstations --read-only")]
 pub struct InviteArgs {
     /// How many machines may join
     #[arg(long, value_name = "N", default_value_t = 1)]
@@ -79,6 +84,9 @@ pub struct InviteArgs {
     /// They may only mount: not store, vote or administer
     #[arg(long)]
     workstations: bool,
+    /// Those workstations may read and lock files but change nothing, even as root
+    #[arg(long, requires = "workstations")]
+    read_only: bool,
     /// How long the token lasts
     #[arg(long, default_value_t = 60)]
     minutes: u32,
@@ -143,9 +151,14 @@ pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
     let target = Target::at(&args.config);
     let config = target.config()?;
     let map = target.run(async |admin| admin.map().await)?;
+    let limits = Limits { is_read_only: args.read_only };
+    ensure!(
+        limits == Limits::default() || map.level >= limits::LEVEL,
+        "an older release would not enforce limits; run `baton upgrade finish` first"
+    );
     let register = Register::open(&config.credentials, &config.load_credentials()?, &map)?;
     let rights = if args.workstations { Rights::Workstation } else { Rights::Storage };
-    let purpose = Purpose::Grow { rights, map: map.into(), clerk: Clerk::start(target) };
+    let purpose = Purpose::Grow { rights, map: map.into(), clerk: Clerk::start(target, limits) };
     let desk = Desk::new(register, purpose, args.nodes);
     desk.serve(&config.endpoint, &Token::generate()?, lifetime(args.minutes))?;
     Ok(ExitCode::SUCCESS)

@@ -208,6 +208,11 @@ impl Client {
         baton_snapshot::Reader::new(self.0.rpc.clone(), self.0.map.clone(), self.0.chunks.clone())
     }
 
+    /// What the cluster refuses this mount. It is known once the client is ready.
+    pub fn limits(&self) -> baton_wire::limits::Limits {
+        self.0.map.get().limits_of(self.0.host.node())
+    }
+
     fn spawn<F: Future<Output = ()> + 'static>(&self, task: impl FnOnce(Self) -> F) {
         self.0.host.spawn(task(self.clone()));
     }

@@ -55,6 +55,7 @@ impl Client {
         ] {
             self.0.rpc.restrict(method, &[Role::Shard]);
         }
+        self.0.map.enforce_limits();
     }
 
     async fn on_recall(self, recall: Recall) -> Progress {

@@ -200,7 +200,11 @@ impl Makings {
         }
     }
 
-    async fn mount_afresh(self) -> io::Result<Mount> {
+    async fn mount_afresh(mut self) -> io::Result<Mount> {
+        // Shards would refuse each change. This way programs hear it from `open`, and `mount` shows it.
+        if self.client.limits().is_read_only {
+            self.options.restrictions = self.options.restrictions.and_read_only();
+        }
         let owner = dead_mounts::owner(self.options.supervisor.owner, &self.mountpoint);
         // Below this level the mount may yet be handed to a release that knows only FUSE's own root.
         let may_descend = self.host.level().get() >= Level(7);

@@ -47,6 +47,12 @@ impl MapWatch {
         watch
     }
 
+    /// Has the role drop every request that this map's limits forbid its sender.
+    pub fn enforce_limits(&self) {
+        let map = self.clone();
+        self.0.rpc.screen(move |from, method| map.get().lets_send(from, method));
+    }
+
     /// Do not hold this across an await.
     pub fn get(&self) -> Ref<'_, ClusterMap> {
         self.0.map.borrow()

@@ -54,6 +54,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
 async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let started_at = rpc.host().now();
     let map = MapWatch::follow_agent(rpc.clone()).await;
+    map.enforce_limits();
     rpc.cast(agent_of(&rpc), &Pulse);
     let groups = match Groups::open(rpc.clone(), DIRECTORY, config.consensus).await {
         Ok(groups) => groups,

@@ -110,6 +110,7 @@ pub async fn run_observed(
 ) -> Result<(), Error> {
     let rpc = Rpc::new(host.clone());
     let map = MapWatch::follow_agent(rpc.clone()).await;
+    map.enforce_limits();
     tell_agent(&rpc, &Pulse);
     let (shelf, seal) = open(&host)
         .await

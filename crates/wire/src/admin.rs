@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Level, NodeId, SessionId, Since, TrioId, call,
     council::{Led, Unverified, Usage},
+    limits::Limits,
     map::{ClusterMap, NodeInfo, Standing},
     snapshot,
 };
@@ -137,6 +138,15 @@ pub struct Invite {
     pub endpoint: String,
 }
 call!(709, Council, Invite => Led<()>);
+
+/// The same for a workstation with limits. They are no field of [`Invite`], since a sender that had
+/// yet to learn the cluster's level would leave that out.
+///
+/// The reply says whether the node is now listed with these very limits. It is not if it was listed
+/// with others, or if the cluster is below [`limits::LEVEL`](crate::limits::LEVEL).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InviteLimited(pub Limits, pub Invite);
+call!(711, Council, InviteLimited => Led<bool>);
 
 /// Lets these nodes start afresh on the disks that they have, though their own are needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ mod errno;
 pub mod fs;
 mod ids;
 mod level;
+pub mod limits;
 pub mod map;
 mod printable;
 pub mod recovery;

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Level, Life, NodeId, ProjectId, ReplicaId, SessionId, ShardId, Since, TrioId,
+    Address, Level, Life, NodeId, ProjectId, ReplicaId, Role, SessionId, ShardId, Since, TrioId,
     fs::{ChunkRef, Timestamp},
+    limits::Limits,
     snapshot::Schedule,
 };
 
@@ -92,6 +93,9 @@ pub struct NodeInfo {
     /// Reserved for a mount that is to be forgotten once it has left.
     #[serde(with = "Since::<6>")]
     pub is_transient: bool,
+    /// They come from its invitation, and never change.
+    #[serde(with = "Since::<7>")]
+    pub limits: Limits,
 }
 
 /// Whether a node has the disk that the council has on record for it.
@@ -312,6 +316,16 @@ impl ClusterMap {
             *self = base;
         }
         changes.into_iter().for_each(|change| self.apply(change));
+    }
+
+    /// A node is listed with its limits before it has a session, so any map that has the session has them.
+    pub fn limits_of(&self, node: NodeId) -> Limits {
+        self.nodes.get(&node).map(|info| info.limits).unwrap_or_default()
+    }
+
+    /// Whether the sender's limits let it send this. A node that has any can be nothing but a mount.
+    pub fn lets_send(&self, from: Address, method: u16) -> bool {
+        from.role != Role::Mount || self.limits_of(from.node).allow_method(method)
     }
 
     pub fn snapshot_named(&self, name: &str) -> Option<u64> {

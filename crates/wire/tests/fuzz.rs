@@ -14,7 +14,7 @@ use baton_wire::{
 fn fuzz_messages() {
     fuzz(&[zeros()], 5_000, |bytes| {
         calls!(bytes => activity::GetActivity, admin::GetStatus, admin::GetMap, admin::SetStanding,
-            admin::Evict, admin::Invite, admin::SetRebuildCap, admin::WriteOff);
+            admin::Evict, admin::Invite, admin::InviteLimited, admin::SetRebuildCap, admin::WriteOff);
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
         values!(bytes => council::OnProbation);
         calls!(bytes => council::DeclareLevel, admin::FinishUpgrade);

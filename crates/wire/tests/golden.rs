@@ -17,6 +17,7 @@ fn golden_public_messages() {
         admin::SetRebuildCap,
         admin::WriteOff,
         admin::Invite,
+        admin::InviteLimited,
         admin::WriteOffDisks,
         admin::GetAwaited,
         admin::CarryOn,

@@ -4,21 +4,28 @@
 
 use std::{cell::RefCell, collections::BTreeSet, thread};
 
-use anyhow::{Context, Result};
-use baton_wire::{NodeId, admin::Invite};
+use anyhow::{Context, Result, ensure};
+use baton_wire::{
+    NodeId,
+    admin::{Invite, InviteLimited},
+    limits::Limits,
+};
 use futures::{
     StreamExt,
     channel::{mpsc, oneshot},
 };
 
-use crate::{admin::Target, config::Endpoint};
+use crate::{
+    admin::{Admin, Target},
+    config::Endpoint,
+};
 
 type Errand = (Invite, oneshot::Sender<Result<()>>);
 
 pub struct Clerk(mpsc::UnboundedSender<Errand>);
 
 impl Clerk {
-    pub fn start(cluster: Target) -> Self {
+    pub fn start(cluster: Target, limits: Limits) -> Self {
         let (errands, received) = mpsc::unbounded::<Errand>();
         thread::spawn(move || {
             cluster.run(async |admin| {
@@ -26,7 +33,7 @@ impl Clerk {
                 let listed = RefCell::new(BTreeSet::new());
                 let list = async |invite: Invite| {
                     if !listed.borrow().contains(&invite.node) {
-                        admin.ask(&invite).await?;
+                        enter(&admin, &invite, limits).await?;
                         listed.borrow_mut().insert(invite.node);
                     }
                     Ok(())
@@ -46,4 +53,13 @@ impl Clerk {
         let _ = self.0.unbounded_send((Invite { node, endpoint: endpoint.to_string() }, done));
         outcome.await.context("it cannot reach the cluster")?
     }
+}
+
+async fn enter(admin: &Admin, invite: &Invite, limits: Limits) -> Result<()> {
+    if limits == Limits::default() {
+        return admin.ask(invite).await;
+    }
+    let is_listed = admin.ask(&InviteLimited(limits, invite.clone())).await?;
+    ensure!(is_listed, "the council will not list node {} with these limits", invite.node);
+    Ok(())
 }

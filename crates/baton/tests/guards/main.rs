@@ -5,6 +5,7 @@ mod common;
 mod enrolment;
 mod import;
 mod import_foreign;
+mod limits;
 mod mounting;
 mod owners;
 mod reloads;

@@ -74,6 +74,7 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::finish_upgrade);
         routes.add(&[Role::Admin], Leader::set_standing);
         routes.add(&[Role::Admin], Leader::invite);
+        routes.add(&[Role::Admin], Leader::invite_limited);
         routes.add(&[Role::Admin], Leader::evict);
         routes.add(&[Role::Admin], Leader::write_off);
         routes.add(&[Role::Admin], Leader::write_off_disks);
@@ -96,7 +97,8 @@ impl Agent {
 
         let agent = self.clone();
         self.rpc.screen(move |from, method| {
-            FOR_THE_REMOVED.contains(&method) || !agent.has_removed(from.node)
+            (FOR_THE_REMOVED.contains(&method) || !agent.has_removed(from.node))
+                && agent.is_within_limits(from, method)
         });
         self.rpc.ration(RATION);
     }
@@ -104,6 +106,10 @@ impl Agent {
     pub(super) fn has_removed(&self, node: NodeId) -> bool {
         let history = self.history.borrow();
         history.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed)
+    }
+
+    fn is_within_limits(&self, from: Address, method: u16) -> bool {
+        self.history.borrow().map().lets_send(from, method)
     }
 
     async fn resign(self: Rc<Self>, from: Address) {
@@ -230,6 +236,7 @@ impl Routes {
     }
 
     async fn dispatch(&self, from: Address, relay: &Relay) -> Option<Bytes> {
+        self.agent.is_within_limits(from, relay.method).then_some(())?;
         Some(self.by_method.get(&relay.method)?(from, &relay.request)?.await)
     }
 }

@@ -5,9 +5,10 @@ use std::{rc::Rc, time::Duration};
 use baton_wire::{
     NodeId,
     admin::{
-        Abandon, Denied, Evict, GetMap, GetStatus, Invite, Safety, SetRebuildCap, SetStanding,
-        Status, WriteOff, WriteOffDisks,
+        Abandon, Denied, Evict, GetMap, GetStatus, Invite, InviteLimited, Safety, SetRebuildCap,
+        SetStanding, Status, WriteOff, WriteOffDisks,
     },
+    limits,
     map::{ClusterMap, Standing},
     timing::HOLD,
 };
@@ -75,6 +76,21 @@ impl Leader {
 
     pub async fn invite(self: Rc<Self>, _: NodeId, invite: Invite) -> Answer<()> {
         self.commit(Command::Invite(invite.node, invite.endpoint)).await
+    }
+
+    pub async fn invite_limited(
+        self: Rc<Self>,
+        _: NodeId,
+        InviteLimited(limits, Invite { node, endpoint }): InviteLimited,
+    ) -> Answer<bool> {
+        self.confirm().await?;
+        // The entry is written at the host's level, which may be a moment behind the map's.
+        let level = self.council.state().map().level;
+        self.host().level().learn(level);
+        if level >= limits::LEVEL {
+            self.commit(Command::InviteLimited(node, endpoint, limits)).await?;
+        }
+        Ok(self.council.state().map().nodes.get(&node).is_some_and(|it| it.limits == limits))
     }
 
     pub async fn evict(

@@ -20,6 +20,7 @@ use baton_host::Signal;
 use baton_wire::{
     Level, NodeId, ReplicaId, SessionId, ShardId, TrioId,
     admin::Denied,
+    limits::Limits,
     map::{MapChange, Snapshot, Standing, VOTERS},
     snapshot::Schedule,
 };
@@ -76,6 +77,8 @@ pub enum Command {
     TakeSnapshot(Snapshot),
     DropSnapshots(Vec<u64>),
     SetSchedule(Schedule),
+    /// As `Invite`, from level 7.
+    InviteLimited(NodeId, String, Limits),
 }
 
 /// One decision of the planner.
@@ -176,7 +179,8 @@ impl Writer<'_> {
                 conditions.into_iter().for_each(|(node, now)| self.set_condition(node, now));
             }
             Command::SetStanding(node, standing) => return self.set_standing(node, standing),
-            Command::Invite(node, endpoint) => self.invite(node, endpoint),
+            Command::Invite(node, endpoint) => self.invite(node, endpoint, Limits::default()),
+            Command::InviteLimited(node, endpoint, limits) => self.invite(node, endpoint, limits),
             Command::Join(node, join) => self.join(node, join),
             Command::Expire(sessions) => sessions.into_iter().for_each(|each| self.expire(each)),
             Command::SettleExpiry(number) => self.settle_expiry(number),

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use baton_wire::{
     Level, NodeId, OtherFormat, ReplicaId,
     admin::Denied,
+    limits::Limits,
     map::{DiskState, MapChange, NodeInfo, Standing, VOTERS},
 };
 
@@ -211,9 +212,9 @@ impl Writer<'_> {
         }
     }
 
-    pub(super) fn invite(&mut self, node: NodeId, endpoint: String) {
+    pub(super) fn invite(&mut self, node: NodeId, endpoint: String, limits: Limits) {
         if !self.map().nodes.contains_key(&node) {
-            self.set_node(node, NodeInfo { endpoint, ..NodeInfo::default() });
+            self.set_node(node, NodeInfo { endpoint, limits, ..NodeInfo::default() });
         }
     }
 

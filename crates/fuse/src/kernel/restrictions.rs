@@ -37,7 +37,7 @@ impl Restrictions {
         self.read_only
     }
 
-    pub(super) fn and_read_only(self) -> Self {
+    pub(crate) fn and_read_only(self) -> Self {
         Self { read_only: true, ..self }
     }
 

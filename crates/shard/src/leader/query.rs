@@ -24,6 +24,10 @@ impl Leader {
     pub async fn ask(self: Rc<Self>, ask: Ask) -> Result<Answer, Refusal> {
         let session = ask.header.session;
         self.admit(&ask.header).await?;
+        let limits = self.map.get().limits_of(session.node);
+        if let Err(errno) = limits.check_query(&ask.query) {
+            return Ok(Report::new(&self, session, false).finish(Err(errno)));
+        }
         if let Query::TestLock { ino, after, .. } = &ask.query {
             self.await_early_grants(*ino, after).await;
         }

@@ -29,6 +29,10 @@ impl Leader {
         let (session, seq) = (submit.header.session, submit.seq);
         self.nearly_ready().await?;
         self.admit(&submit.header).await?;
+        let limits = self.map.get().limits_of(session.node);
+        if let Err(errno) = limits.check_change(&submit.change) {
+            return Ok(Report::new(&self, session, false).finish(Err(errno)));
+        }
         let receipt = match self.records().receipt(session, seq) {
             Some(receipt) => receipt,
             None => {

@@ -13,6 +13,7 @@ mod healing;
 mod late_boots;
 mod later_formats;
 mod leases;
+mod limits;
 mod link_counts;
 mod metadata;
 mod pieces;

@@ -16,13 +16,13 @@ use baton_wire::{
 use crate::script::{A, MINUTE, ROOT, SECOND, Stage, big, play};
 
 /// Takes a node's place, in one of its roles.
-fn steal(stage: &Stage, node: NodeId, role: Role) -> Rpc {
+pub fn steal(stage: &Stage, node: NodeId, role: Role) -> Rpc {
     stage.world.kill(node);
     Rpc::new(stage.world.host(node, role))
 }
 
 /// Makes the call on every storage node, and gives the replies.
-async fn ask_all<C: Call>(thief: &Rpc, request: &C) -> Vec<C::Reply> {
+pub async fn ask_all<C: Call>(thief: &Rpc, request: &C) -> Vec<C::Reply> {
     let mut replies = Vec::new();
     for node in (0..5).map(NodeId) {
         replies.extend(thief.call(node, request, SECOND).await);
@@ -35,7 +35,7 @@ async fn is_refused<C: Call<Reply = Result<T, E>>, T, E>(thief: &Rpc, request: C
 }
 
 /// Asks directly, and through each seat.
-async fn council_refuses<C: Call<Reply = Led<T>>, T>(thief: &Rpc, request: C) -> bool {
+pub async fn council_refuses<C: Call<Reply = Led<T>>, T>(thief: &Rpc, request: C) -> bool {
     let relay = Relay { method: C::METHOD, request: Level::NEWEST.encode(&request).into() };
     let relayed = ask_all(thief, &relay).await.into_iter().flatten();
     // Whatever follows the tag of an answer, it decodes as this.
@@ -43,7 +43,7 @@ async fn council_refuses<C: Call<Reply = Led<T>>, T>(thief: &Rpc, request: C) ->
         && is_refused(thief, request).await
 }
 
-async fn session_of(stage: &Stage, node: NodeId) -> SessionId {
+pub async fn session_of(stage: &Stage, node: NodeId) -> SessionId {
     SessionId { node, incarnation: stage.map().await.sessions[&node].incarnation }
 }
 

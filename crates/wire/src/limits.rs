@@ -1,0 +1,102 @@
+//! What the cluster refuses a workstation, whatever program it runs.
+//!
+//! Each rule here names what is allowed. So a new call is refused until it is listed, and a new query
+//! or change does not compile until it is placed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Call, Cast, Errno, Level,
+    council::{DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow},
+    shard::{Ask, Change, Detour, Doubt, Query, Submit},
+    snapshot::ReadPast,
+    store::{IsGone, Ping, ReadBlocks},
+    token::AwaitReleases,
+};
+
+/// Below this, some node may run a release that would not enforce limits.
+pub const LEVEL: Level = Level(7);
+
+/// What a read-only mount may send. Whatever rides inside one of these is checked in its turn.
+const READERS_METHODS: [u16; 15] = [
+    Ask::METHOD,
+    Submit::METHOD,
+    ReadBlocks::METHOD,
+    Renew::METHOD,
+    RenewWithWindow::METHOD,
+    Join::METHOD,
+    DeclareLevel::METHOD,
+    Leave::METHOD,
+    Relay::METHOD,
+    Detour::METHOD,
+    Doubt::METHOD,
+    ReadPast::METHOD,
+    IsGone::METHOD,
+    Ping::METHOD,
+    AwaitReleases::METHOD,
+];
+
+/// The default is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    pub is_read_only: bool,
+}
+
+impl Limits {
+    pub fn allow_method(self, method: u16) -> bool {
+        !self.is_read_only || READERS_METHODS.contains(&method)
+    }
+
+    pub fn check_query(self, query: &Query) -> Result<(), Errno> {
+        match query {
+            Query::Lookup { .. }
+            | Query::Stat { .. }
+            | Query::Frequent { .. }
+            | Query::Enter { .. }
+            | Query::Prefetch { .. }
+            | Query::Read { .. }
+            | Query::Open { .. }
+            | Query::Close { .. }
+            | Query::List { .. }
+            | Query::Xattrs { .. }
+            | Query::TestLock { .. }
+            | Query::AwaitLock { .. }
+            | Query::AwaitOwner { .. }
+            | Query::KeepAlive { .. }
+            | Query::Watch { .. }
+            | Query::Return { .. } => Ok(()),
+            // A reader may call `fsync`.
+            Query::Settle { .. } => Ok(()),
+            Query::Push { .. }
+            | Query::Claim { .. }
+            | Query::Disown { .. }
+            | Query::Purge { .. } => self.check_writer(),
+        }
+    }
+
+    pub fn check_change(self, change: &Change) -> Result<(), Errno> {
+        match change {
+            // As on a local disk that is mounted read-only. A reader of a database needs them.
+            Change::Lock { .. } | Change::CancelLock { .. } => Ok(()),
+            Change::Create { .. }
+            | Change::Link { .. }
+            | Change::Remove { .. }
+            | Change::Rename { .. }
+            | Change::SetAttr { .. }
+            | Change::SetXattr { .. }
+            | Change::Acquire { .. }
+            | Change::Demand { .. }
+            | Change::Release { .. }
+            | Change::Write { .. }
+            | Change::Append { .. }
+            | Change::Punch { .. }
+            | Change::Grow { .. }
+            | Change::Compact { .. }
+            | Change::Flush { .. } => self.check_writer(),
+        }
+    }
+
+    fn check_writer(self) -> Result<(), Errno> {
+        if self.is_read_only { Err(Errno::ROFS) } else { Ok(()) }
+    }
+}
