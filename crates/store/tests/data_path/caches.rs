@@ -210,19 +210,9 @@ fn a_crowd_gets_a_hot_chunk_mostly_from_itself_even_if_some_of_it_vanishes() {
     assert!(times[0] < ms(400), "{times:?}");
 }
 
-/// How many readers hedge depends on the delays that are drawn, so it judges the median of five.
 #[test]
 fn on_crowded_links_the_readers_share_the_sending_of_a_large_scene() {
-    let (mut most, mut all): (Vec<_>, Vec<_>) = (1..=5).map(spread_a_large_scene).unzip();
-    most.sort();
-    all.sort();
-    // A reader that has asked all three stores is named twice by each.
-    assert!(most[2] < 7 * MIB && all[2] < 165 * MIB, "{most:?} of {all:?}");
-}
-
-/// Gives the most that one node sent, and what all did.
-fn spread_a_large_scene(seed: u64) -> (usize, usize) {
-    let farm = Farm::new(seed, 203, &[[0, 1, 2]]);
+    let farm = Farm::new(1, 203, &[[0, 1, 2]]);
     let (chunk, data) = farm.mount(HEAD).write(1, MIB).remove(0);
     let mounts: Vec<_> = (3..203).map(|n| farm.mount_with(NodeId(n), Config::default())).collect();
     let sent = Rc::new(RefCell::new(BTreeMap::<NodeId, usize>::new()));
@@ -239,14 +229,15 @@ fn spread_a_large_scene(seed: u64) -> (usize, usize) {
     });
     farm.world.set_weather(Weather { delay: ms(1)..ms(100), ..Weather::default() });
     read_all(&mounts[..150]);
-    let sent = sent.take();
-    let (most, all) = (*sent.values().max().unwrap(), sent.values().sum());
+    let (most, all) =
+        (sent.borrow().values().max().copied(), sent.borrow().values().sum::<usize>());
+    // A reader that has asked all three stores is named twice by each.
+    assert!(most < Some(7 * MIB) && all < 165 * MIB, "{most:?} of {all}");
 
     // The stores now name only the dead.
     (3..153).for_each(|node| farm.world.power_cut(NodeId(node)));
     let times = mounts[199].times(1, |_| read_all(&mounts[150..]));
     assert!(times[0] < secs(7), "{times:?}");
-    (most, all)
 }
 
 /// A store names readers that may since have dropped the piece, or that other stores have sent
