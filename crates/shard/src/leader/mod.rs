@@ -103,6 +103,8 @@ pub struct Leader {
     confirmed_until: Cell<Time>,
     /// When a change last carried the mark of how far the log is calm.
     calm_marked_at: Cell<Time>,
+    /// No mount's caches are behind the snapshots up to this number.
+    shown_through: Cell<u64>,
     /// Work that goes on between a request's retries.
     changes: Flights<(SessionId, u64), Receipt>,
     prepares: Flights<TxnId, Ballot>,
@@ -176,6 +178,7 @@ impl Leader {
             activity: Activity::default(),
             confirmed_until: Cell::default(),
             calm_marked_at: Cell::default(),
+            shown_through: Cell::default(),
             changes: Flights::default(),
             prepares: Flights::default(),
             finishes: Flights::default(),

@@ -37,7 +37,7 @@ impl Leader {
         self: Rc<Self>,
         ask: MakeClone,
     ) -> Result<Result<Cloned, Errno>, Refusal> {
-        self.know_expiry(ask.snapshot).await;
+        self.know_snapshot(ask.snapshot).await?;
         self.restores.clones.join_or_start(&self, ask.nonce, self.clone().log_clone(ask)).await
     }
 

@@ -18,13 +18,32 @@ const REPORT_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 impl Leader {
     pub async fn await_snapshot(self: Rc<Self>, ask: AwaitSnapshot) -> Result<(), Refusal> {
-        self.know_expiry(ask.snapshot).await;
-        Ok(())
+        self.know_snapshot(ask.snapshot).await
+    }
+
+    /// Waits until the snapshot is logged, and the caches of each change's sender show as much as it
+    /// does. A sender may have died before its answer came, and its kernel lives on (N13).
+    pub(super) async fn know_snapshot(self: &Rc<Self>, snapshot: u64) -> Result<(), Refusal> {
+        if snapshot <= self.shown_through.get() {
+            return Ok(());
+        }
+        self.know_expiry(snapshot).await;
+        self.ready().await?;
+        let (fenced, applied) = (self.records().expiries().fenced, self.group.applied());
+        loop {
+            let kept = self.tokens.borrow().kept_before(applied);
+            if kept.is_empty() {
+                self.shown_through.update(|earlier| earlier.max(fenced));
+                return Ok(());
+            }
+            self.recall(kept);
+            self.recalls.progress.wait().await;
+        }
     }
 
     pub async fn read_past(self: Rc<Self>, ask: ReadPast) -> Result<Result<Past, Errno>, Refusal> {
         let ReadPast { snapshot, ino, part } = ask;
-        self.know_expiry(snapshot).await;
+        self.know_snapshot(snapshot).await?;
         loop {
             let past = self.records().read_past(snapshot, ino, &part);
             let in_doubt = Set::from_iter(self.records().claimed_in(snapshot));
@@ -40,7 +59,7 @@ impl Leader {
         self: Rc<Self>,
         ask: ListChanged,
     ) -> Result<Result<Changed, Errno>, Refusal> {
-        self.know_expiry(ask.new).await;
+        self.know_snapshot(ask.new).await?;
         while let Some(ino) = self.records().claimed_in(ask.new).pop() {
             self.inode_waits.wait(ino).await;
         }

@@ -326,6 +326,15 @@ impl TokenTable {
         changes.map(|ahead| ahead.after).min()
     }
 
+    /// The grants that anyone is still ahead on through changes that may be at this index or before.
+    pub fn kept_before(&self, index: u64) -> Vec<(SessionId, Token)> {
+        let changes = self.sessions.iter().flat_map(|(session, state)| {
+            let early = state.ahead.iter().filter(|(_, ahead)| ahead.after < index);
+            early.map(|(seq, _)| (*session, *seq))
+        });
+        changes.flat_map(|(session, seq)| self.kept_through(session, seq)).collect()
+    }
+
     /// The grants that the session is still ahead on through one change.
     pub fn kept_through(&self, session: SessionId, seq: u64) -> Vec<(SessionId, Token)> {
         let ahead = self.sessions.get(&session).and_then(|state| state.ahead.get(&seq));

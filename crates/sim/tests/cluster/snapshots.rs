@@ -1,5 +1,7 @@
 //! The promises of snapshots, one race or fault at a time. Four seeds in ten take them among random ones.
 
+use std::time::Duration;
+
 use baton_council::Founder;
 use baton_fsck::{Options, Problem};
 use baton_sim::{Cluster, Picture, Tuning, name, picture};
@@ -9,13 +11,14 @@ use baton_wire::{
     admin::FinishUpgrade,
     council::WatchMap,
     fs::{Kind, RenameMode},
-    snapshot::{Declined, DropSnapshot, Schedule, SetSchedule},
+    shard::Submit,
+    snapshot::{Declined, DropSnapshot, Schedule, SetSchedule, TakeSnapshot},
     timing::ORPHAN_GRACE,
 };
 use baton_world::{DiskFaults, Verdict, World};
 use futures::future::join;
 
-use crate::script::{MILLI, MINUTE, ROOT, SECOND, Stage, big, play, play_damaging, play_once};
+use crate::script::{A, MILLI, MINUTE, ROOT, SECOND, Stage, big, play, play_damaging, play_once};
 
 /// The methods by which a participant learns a transaction's outcome.
 pub const FINISH_AND_RESOLVE: [u16; 4] = [602, 603, 1602, 1603];
@@ -80,6 +83,34 @@ fn a_snapshot_has_a_rename_whose_participant_hears_of_it_only_afterwards() {
     });
 }
 
+/// Only the answer would have taken the name from the remover's kernel.
+#[test]
+fn a_snapshot_shows_an_unlink_only_once_its_dead_removers_kernel_does() {
+    for is_scheduled in [false, true] {
+        play(async |stage| {
+            let (dying, file) = (stage.a.clone(), name("_f"));
+            let ino = stage.quiet_file("_f", big(1)).await;
+            assert_eq!(dying.lookup(ROOT, &file).await, Ok(Some(ino)));
+            stage.intercept(Verdict::Drop, |it| it.to.node == A && it.reply::<Submit>().is_some());
+            let crash = async {
+                stage.world.sleep(20 * MILLI).await;
+                stage.world.kill(A);
+            };
+            assert!(join(dying.remove(ROOT, &file, false), crash).await.0.is_err());
+            if is_scheduled {
+                // Like the schedule, this tells no shard.
+                let request =
+                    TakeSnapshot { name: "after".into(), after: stage.map().await.expiry };
+                let snapshot = stage.ask(request).await.unwrap();
+                assert_eq!(stage.paths_in(snapshot).await, [""; 0]);
+            } else {
+                stage.take("after").await;
+            }
+            assert_ne!(dying.lookup(ROOT, &file).await, Ok(Some(ino)));
+        });
+    }
+}
+
 /// Only the first move's coordinator hears of the snapshot from the council, and only between the votes
 /// and its decision.
 #[test]
@@ -116,17 +147,21 @@ fn a_snapshot_never_has_the_second_of_two_directory_moves_alone() {
     });
 }
 
+/// One that dies before it can say that its kernel shows its changes is waited for until its window ends.
 #[test]
-fn a_snapshot_waits_for_no_dead_writer_and_has_what_that_had_saved() {
-    play(async |stage| {
-        let (ino, handle) = stage.a.create(ROOT, &name("f"), 0).await.unwrap();
-        stage.a.write(ino, handle, 0, big(1)).await.unwrap();
-        stage.a.sync(handle).await.unwrap();
-        stage.a.write(ino, handle, 0, big(2)).await.unwrap();
-        stage.world.kill(crate::script::A);
-        let snapshot = stage.within(100 * MILLI, stage.take("now")).await;
-        assert!(stage.within(SECOND, stage.picture(snapshot)).await["/f"].bytes == big(1));
-    });
+fn a_snapshot_waits_for_no_dead_writers_lease_and_has_what_that_had_saved() {
+    for (lives_on, limit) in [(400 * MILLI, 100 * MILLI), (Duration::ZERO, 3 * SECOND)] {
+        play(async |stage| {
+            let (ino, handle) = stage.a.create(ROOT, &name("f"), 0).await.unwrap();
+            stage.a.write(ino, handle, 0, big(1)).await.unwrap();
+            stage.a.sync(handle).await.unwrap();
+            stage.a.write(ino, handle, 0, big(2)).await.unwrap();
+            stage.world.sleep(lives_on).await;
+            stage.world.kill(A);
+            let snapshot = stage.within(limit, stage.take("now")).await;
+            assert!(stage.within(SECOND, stage.picture(snapshot)).await["/f"].bytes == big(1));
+        });
+    }
 }
 
 #[test]
