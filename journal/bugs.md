@@ -185,3 +185,4 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (a departure, but for the next)
 - [M11](bug-m11-breaking-read-leases.md): another node's change did not break a read lease
 - [N13](bug-n13-a-snapshot-showed-an-unlink-first.md): a snapshot showed an unlink before the dead remover's kernel did
+- [N14](bug-n14-a-failing-rename-brought-a-name-back.md): a rename that was bound to fail brought a removed directory's name back

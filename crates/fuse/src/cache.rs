@@ -68,6 +68,7 @@ pub use freeze::Freeze;
 pub use handover::Handover;
 pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;
+pub use notices::OwnNotice;
 pub use overshoots::{IN_THE_WAY, Shield};
 pub use pages::size_refused;
 pub use parents::Outcome;

@@ -12,6 +12,7 @@ mod common;
 mod creates;
 mod evictions;
 mod falls;
+mod former_names;
 mod ids;
 mod instants;
 mod jams;

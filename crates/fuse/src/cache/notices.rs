@@ -6,6 +6,7 @@
 //! So a mover gives *notice* before it commits. From then on each walk through the old parent is checked:
 //! it goes on if the directory is still in its place, and otherwise waits until the kernel has moved it.
 //! Whoever finds the old name in the kernel has then begun before the move, and that name is *vouched* for.
+//! A notice alone vouches for nothing: the kernel's name may have been false before it. The cluster must show it true afterwards.
 //!
 //! The check is made in the parent's `GETATTR`, so its attributes must have no lifetime meanwhile.
 
@@ -33,26 +34,34 @@ pub struct Notice {
 }
 
 /// While it lives, this mount has notice of a move of its own.
-pub struct OwnNotice<'a>(&'a Rc<Caches>, u64, Place);
+pub struct OwnNotice<'a> {
+    caches: &'a Rc<Caches>,
+    pub notice: u64,
+    pub ino: Ino,
+    from: Place,
+    /// Not if we had lost track of the directory's parent.
+    checks_walks: bool,
+}
 
 impl OwnNotice<'_> {
-    /// The move has been recorded. Ends once the walks that began before it have had the old name confirmed.
-    pub async fn drain(&self) {
-        let Self(caches, notice, (parent, name)) = self;
-        let checked = |it: &Notice| (!it.is_waived).then_some(it.ino);
-        let Some(ino) = caches.places.borrow().notices.get(notice).and_then(checked) else {
+    /// It has been recorded that `left` has left the name. Ends once the walks that began before have been answered.
+    pub async fn drain(&self, left: Option<Ino>) {
+        let Self { caches, notice, ino, from: (parent, name), checks_walks } = self;
+        if caches.places.borrow().notices.get(notice).is_none_or(|it| it.is_waived) {
             return;
-        };
-        let dir = caches.own_node(ino);
-        caches.nodes.borrow_mut().vouch(dir, (*parent, name));
-        let _ = caches.host.timeout(PUSH_LIMIT, caches.drain_walks(ino, *parent)).await;
+        }
+        if *checks_walks && left == Some(*ino) {
+            let dir = caches.own_node(*ino);
+            caches.nodes.borrow_mut().vouch(dir, (*parent, name));
+        }
+        let _ = caches.host.timeout(PUSH_LIMIT, caches.drain_walks(*ino, *parent)).await;
         caches.nodes.borrow_mut().unvouch_name((*parent, name));
     }
 }
 
 impl Drop for OwnNotice<'_> {
     fn drop(&mut self) {
-        self.0.end_notice(self.1);
+        self.caches.end_notice(self.notice);
     }
 }
 
@@ -64,11 +73,10 @@ impl Caches {
         from: (Node, &Name),
     ) -> Option<OwnNotice<'_>> {
         let ino = self.directory_at(thread, from).filter(|ino| self.keeps_id(*ino))?;
-        let (notice, place) = (self.host.random(), (from.0, from.1.clone()));
+        let (notice, checks_walks) = (self.host.random(), self.was_in(ino, from.0));
         self.add_notice(notice, ino, Ino::default());
         self.places.borrow_mut().notices.entry(notice).and_modify(|it| it.is_own = true);
-        self.vouch(notice, &place);
-        Some(OwnNotice(self, notice, place))
+        Some(OwnNotice { caches: self, notice, ino, from: (from.0, from.1.clone()), checks_walks })
     }
 
     /// False if it was known already.

@@ -364,13 +364,12 @@ impl Filesystem {
         let places = [(request.node, name), (to_dir, to_name)];
         let moves = self.moves(request, places, mode);
         let notices = self.try_turn(request, &places, &moves).await;
+        let leaving = places.iter().take(1 + usize::from(mode == RenameMode::Exchange));
+        let leaving = leaving.filter(|_| notices.is_some());
+        let own = join_all(leaving.map(|it| self.take_own_notice(request, *it))).await;
         let expected = self.expected(request, places, mode).filter(|_| notices.is_some());
         let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
-        let leaving = places.iter().take(1 + usize::from(mode == RenameMode::Exchange));
-        let leaving = leaving.filter(|_| expected.is_some());
-        let own =
-            Vec::from_iter(leaving.filter_map(|it| self.caches.add_own_notice(request.pid, *it)));
         let renamed = match expected {
             Some(Expected { victim, cached }) => {
                 let rename = |victim| {
@@ -401,9 +400,12 @@ impl Filesystem {
         if !dirs.is_empty() {
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
             // Nothing vouches for those names from `renamed` to `drain`, so await nothing in between.
-            let moved = dirs.iter().map(|it| self.caches.own_node(*it));
-            closure = Some(self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir]))));
-            join(join_all(own.iter().map(|it| it.drain())), self.announce_move(&dirs)).await;
+            let nodes = dirs.iter().map(|it| self.caches.own_node(*it));
+            closure = Some(self.caches.close(&Vec::from_iter(nodes.chain([request.node, to_dir]))));
+            let left = [Some(moved), swapped].map(|it| it.map(|entry| entry.ino));
+            let drains =
+                own.iter().zip(left).filter_map(|(it, left)| Some(it.as_ref()?.drain(left)));
+            join(join_all(drains), self.announce_move(&dirs)).await;
         }
         self.caches.show_changes(&[request.node, to_dir]).await;
         if mode == RenameMode::Replace {

@@ -16,7 +16,10 @@ use baton_wire::{
 use futures::future::join_all;
 
 use super::{Filesystem, Result, turns::Move};
-use crate::kernel::request::{Node, Request};
+use crate::{
+    cache::OwnNotice,
+    kernel::request::{Node, Request},
+};
 
 /// By then a mover that has failed has lost its lease, and one that has not will still push its move.
 const NOTICE_LASTS: Duration = Duration::from_secs(30);
@@ -74,6 +77,18 @@ impl Filesystem {
         self.caches.end_lifetime(to).await;
         // For the walks that are past the parent already.
         let _ = self.is_unmoved(notice, ino).await;
+    }
+
+    /// The same for a rename on this mount, if it has found a directory under this name.
+    pub(super) async fn take_own_notice(
+        &self,
+        request: &Request,
+        from: (Node, &Name),
+    ) -> Option<OwnNotice<'_>> {
+        let own = self.caches.add_own_notice(request.pid, from)?;
+        let _ =
+            Box::pin(self.host().timeout(PUSH_LIMIT, self.is_unmoved(own.notice, own.ino))).await;
+        Some(own)
     }
 
     pub async fn settle_notice(self: Rc<Self>, notice: u64, ino: Ino) {
@@ -136,6 +151,10 @@ impl Filesystem {
     async fn check_walk(&self, notice: u64, ino: Ino) {
         let place = || self.caches.place_of(self.caches.own_node(ino));
         let before = place();
+        if before.is_some() && !self.caches.keeps_id(ino) {
+            // A late reply may yet give the kernel that id again, under a name that is false by now.
+            return self.caches.waive_notices(ino);
+        }
         // Only a question that is asked after this walk began can vouch for another place.
         let has_moved = || place().is_some_and(|it| Some(it) != before);
         let check = async {
