@@ -1,13 +1,14 @@
 //! How a command reaches a cluster.
 
 use std::{
+    io::ErrorKind,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Result, anyhow, ensure};
 use baton_host::{Either, race};
-use baton_os::{Machine, Rights};
+use baton_os::{Credentials, Machine, Rights};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     Call, Role, ShardId, admin::GetMap, council::Led, map::ClusterMap, shard::Refusal,
@@ -25,7 +26,7 @@ const SHARD_PATIENCE: Duration = Duration::from_secs(1);
 /// Flatten this into the arguments of any command that talks to a cluster.
 #[derive(clap::Args)]
 pub struct Target {
-    /// A storage node's configuration file, or the directory of a `baton dev` cluster
+    /// This node's configuration file, or the directory of a `baton dev` cluster
     #[arg(long, short, value_name = "PATH", env = "BATON_CLUSTER", default_value = config::DEFAULT_PATH)]
     cluster: PathBuf,
 }
@@ -46,19 +47,35 @@ impl Target {
     pub fn config(&self) -> Result<Config> {
         let candidates =
             [self.cluster.join(config::FILE_NAME), self.cluster.join(config::IN_DEV_CLUSTER)];
-        Config::load(candidates.iter().find(|path| path.is_file()).unwrap_or(&self.cluster))
+        let may_be_it = |path: &&PathBuf| match path.metadata() {
+            Ok(found) => found.is_file(),
+            Err(error) => error.kind() == ErrorKind::PermissionDenied && self.cluster.is_dir(),
+        };
+        Config::load(candidates.iter().find(may_be_it).unwrap_or(&self.cluster))
+    }
+
+    /// The configuration files of the nodes on this machine that it may stand for.
+    pub fn node_configs(&self) -> [PathBuf; 3] {
+        let within = |dir| self.cluster.join(dir).join(config::FILE_NAME);
+        [self.cluster.clone(), within(""), within("conf/0")]
+    }
+
+    pub fn operators_credentials(&self) -> Result<(Config, Credentials)> {
+        let config = self.config()?;
+        let credentials = config.load_credentials()?;
+        ensure!(
+            credentials.identity()?.rights == Rights::Storage,
+            "a workstation cannot administer the cluster; run this on a storage node"
+        );
+        Ok((config, credentials))
     }
 
     pub fn run<T>(&self, command: impl AsyncFnOnce(Admin) -> Result<T>) -> Result<T> {
         logging::start("warn");
         // A command may talk to every node at once.
         baton_os::raise_file_limit();
-        let config = self.config()?;
-        let machine = Machine::without_disk(&config.load_credentials()?)?;
-        ensure!(
-            machine.identity().rights == Rights::Storage,
-            "a workstation cannot administer the cluster; run this on a storage node"
-        );
+        let (config, credentials) = self.operators_credentials()?;
+        let machine = Machine::without_disk(&credentials)?;
         let seeds = config.seeds_for(machine.identity());
         machine.run(Role::Admin, async |host| {
             let command = command(Admin::new(Rpc::new(host.clone()), &seeds));

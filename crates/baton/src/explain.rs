@@ -1,18 +1,23 @@
 //! `baton explain`: why a file is slow or stuck.
 
-use std::{fmt::Display, path::PathBuf, process::ExitCode};
+use std::{fmt::Display, os::unix::ffi::OsStrExt, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use baton_wire::{
     Ino, NodeId, SessionId,
     audit::{Explain, Explanation},
-    fs::{Lock, LockFamily, LockMode},
+    fs::{Lock, LockFamily, LockMode, Name},
     map::ClusterMap,
 };
 use indicatif::HumanBytes;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::admin::Target;
+use crate::{
+    admin::{Admin, Target},
+    enquiry::{self, Enquiry},
+    viewer::Viewer,
+};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -29,19 +34,53 @@ pub struct Args {
     json: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Subject {
+    ino: Ino,
+    /// The way by which the user came to it.
+    typed: Vec<Name>,
+    /// The last directory on that way. It tells a hard link from the name that the shard has noted.
+    dir: Option<Ino>,
+}
+
+impl Subject {
+    async fn is_visible(&self, admin: &Admin, map: &ClusterMap, viewer: &Viewer) -> bool {
+        let Self { ino, ref typed, dir } = *self;
+        let link = dir.zip(typed.last().map(Name::cookie));
+        viewer.path_of(admin, map, ino, typed).await.is_some()
+            || viewer.path_through(admin, map, ino, link, typed).await.is_some()
+    }
+}
+
+impl Enquiry for Subject {
+    const NAME: &str = "explain";
+    /// A file that is hidden gives the same as one that does not exist.
+    type Answer = Option<(ClusterMap, Explanation)>;
+
+    async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Self::Answer> {
+        let (ino, map) = (self.ino, admin.map().await?);
+        // An operator may also ask about a file that has no name left.
+        if *viewer != Viewer::Operator && !self.is_visible(admin, &map, viewer).await {
+            return Ok(None);
+        }
+        let found = admin.ask_shard(&map, ino.shard(), &Explain { ino }).await?;
+        let ClusterMap { nodes, shards, trios, .. } = map;
+        Ok(found.map(|it| (ClusterMap { nodes, shards, trios, ..ClusterMap::default() }, it)))
+    }
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
     let path = args.path.display();
     // A `stat` never waits for a writer or a lock, so it works on a file that is stuck.
     let stat = rustix::fs::stat(&args.path).with_context(|| format!("cannot look at {path}"))?;
     let is_fuse = rustix::fs::statfs(&args.path)?.f_type == libc::FUSE_SUPER_MAGIC;
     ensure!(is_fuse, "{path} is not on a BatonFS mount");
-    let ino = Ino(stat.st_ino);
-    let (map, found) = args.target.run(async |admin| {
-        let map = admin.map().await?;
-        let found = admin.ask_shard(&map, ino.shard(), &Explain { ino }).await?;
-        Ok((map, found))
-    })?;
-    let found = found.with_context(|| format!("this cluster does not have {path}"))?;
+    let real = args.path.canonicalize().unwrap_or_default();
+    let typed = real.iter().filter_map(|part| Name::new(part.as_bytes()).ok()).collect();
+    let dir = real.parent().and_then(|it| rustix::fs::stat(it).ok()).map(|it| Ino(it.st_ino));
+    let answer = enquiry::ask(&args.target, &Subject { ino: Ino(stat.st_ino), typed, dir })?;
+    let (map, found) = answer
+        .with_context(|| format!("this cluster does not have {path}, or it is hidden from you"))?;
     match args.json {
         true => println!("{:#}", to_json(&map, &found)),
         false => print(&map, &found),

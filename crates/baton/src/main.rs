@@ -6,6 +6,7 @@ mod carry_on;
 mod config;
 mod dev;
 mod durable;
+mod enquiry;
 mod enrol;
 mod explain;
 mod fsck;
@@ -22,6 +23,7 @@ mod top;
 mod tree;
 mod typed;
 mod upgrade;
+mod viewer;
 
 use std::process::ExitCode;
 

@@ -31,7 +31,7 @@ use self::ending::Node;
 use crate::{
     admin::Admin,
     config::{self, Config},
-    logging, places,
+    enquiry, logging, places,
 };
 
 /// What the log says when the storage roles have had to stop. The runbook quotes it.
@@ -154,9 +154,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         host.spawn(follow_level(machine.level(), host.level().clone()));
         let rpc = Rpc::new(host);
         web::start(&rpc, &machine, &config);
+        let seeds = config.seeds_for(machine.identity());
+        let _enquiries = enquiry::service::start(&machine, &args.settings.config, seeds.clone())
+            .inspect_err(|error| tracing::warn!(%error, "cannot serve users' commands"));
         let (orders, obeyed) = mpsc::channel(0);
         let node = Node {
-            admin: Admin::new(rpc.clone(), &config.seeds_for(machine.identity())),
+            admin: Admin::new(rpc.clone(), &seeds),
             rpc,
             orders,
             stores: machine.identity().rights == Rights::Storage,

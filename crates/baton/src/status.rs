@@ -12,11 +12,14 @@ use baton_wire::{
     map::{DiskState, Standing, VOTERS},
 };
 use indicatif::{HumanBytes, HumanDuration};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
     admin::{Admin, Target},
+    enquiry::{self, Enquiry},
     upgrade::Stage,
+    viewer::Viewer,
 };
 
 /// In a larger cluster, only the nodes that need attention are listed unless all are asked for.
@@ -46,14 +49,25 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(args: &Args) -> Result<ExitCode> {
-    let answer = args.target.run(async |admin| {
-        Ok(match survey(&admin).await {
-            Ok(status) => Ok((witnesses::advice(&admin, &status).await, status)),
-            Err(_) => Err(no_quorum::diagnose(&admin).await),
+/// It names no file, so every user gets the same answer.
+#[derive(Serialize, Deserialize)]
+pub struct Survey;
+
+impl Enquiry for Survey {
+    const NAME: &str = "status";
+    /// Advice about the mounts, and the status; or else why the council did not answer.
+    type Answer = Result<(Vec<String>, Status), String>;
+
+    async fn answer(&self, admin: &Admin, _: &Viewer) -> Result<Self::Answer> {
+        Ok(match survey(admin).await {
+            Ok(status) => Ok((witnesses::advice(admin, &status).await, status)),
+            Err(_) => Err(no_quorum::diagnose(admin).await),
         })
-    })?;
-    let (of_mounts, status) = match answer {
+    }
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let (of_mounts, status) = match enquiry::ask(&args.target, &Survey)? {
         Ok(answer) => answer,
         Err(diagnosis) => {
             eprintln!("{diagnosis}");

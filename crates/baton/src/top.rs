@@ -2,6 +2,7 @@
 //! its cache never reaches a leader, so the files listed are those that caching does not help.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     io::{IsTerminal, Write},
     process::ExitCode,
@@ -11,25 +12,29 @@ use std::{
 use anyhow::Result;
 use baton_host::Time;
 use baton_wire::{
-    Ino, NodeId, ShardId,
+    NodeId, ShardId,
     activity::GetActivity,
-    audit::{Busy, GetBusy, Locate, Tally},
+    audit::{Busy, GetBusy, Tally},
     map::{ClusterMap, SessionInfo},
     printable,
 };
 use futures::future::join_all;
 use indicatif::HumanBytes;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::admin::{Admin, Target};
+use crate::{
+    admin::{Admin, Target},
+    enquiry::{self, Enquiry},
+    viewer::Viewer,
+};
 
 const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 const MOUNT_PATIENCE: Duration = Duration::from_millis(500);
 /// The first question also pays for a handshake with every node.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
-/// A path is not followed further up than this.
-const DEPTH_MAX: usize = 64;
+/// Among this many of the busiest files, a user is shown those that they may see.
+const CANDIDATES_MAX: usize = 48;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -49,7 +54,7 @@ pub struct Args {
     json: bool,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Busiest {
     pub files: Vec<Row>,
     pub shards: Vec<Row>,
@@ -58,7 +63,7 @@ pub struct Busiest {
 }
 
 /// Rates per second.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Row {
     #[serde(serialize_with = "as_text")]
     pub name: Vec<u8>,
@@ -69,11 +74,14 @@ pub struct Row {
 
 /// JSON has its own escapes, but none for bytes that are not UTF-8.
 fn as_text<S: Serializer>(name: &[u8], to: S) -> Result<S::Ok, S::Error> {
-    to.serialize_str(&String::from_utf8_lossy(name))
+    match to.is_human_readable() {
+        true => to.serialize_str(&String::from_utf8_lossy(name)),
+        false => name.serialize(to),
+    }
 }
 
 /// What a node's programs asked of its mount, per second.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct NodeRow {
     node: NodeId,
     requests: u64,
@@ -128,35 +136,48 @@ impl Row {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    rows: usize,
+    is_first: Cell<bool>,
+}
+
+impl Enquiry for Sample {
+    const NAME: &str = "top";
+    type Answer = Busiest;
+
+    async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Busiest> {
+        let map = admin.map().await?;
+        if self.is_first.get() {
+            Totals::gather(admin, &map, FIRST_PATIENCE).await;
+            // Leaders start counting when they are first asked.
+            busiest(admin, &map, 0, viewer).await;
+        }
+        let earlier = Totals::gather(admin, &map, MOUNT_PATIENCE).await;
+        admin.rpc.host().sleep(REFRESH).await;
+        let map = admin.map().await?;
+        let busiest = busiest(admin, &map, self.rows, viewer).await;
+        let totals = Totals::gather(admin, &map, MOUNT_PATIENCE).await;
+        Ok(Busiest { nodes: totals.busiest_since(&earlier, self.rows), ..busiest })
+    }
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
     let is_live = !args.json && std::io::stdout().is_terminal();
-    args.target.run(async |admin| {
-        let map = admin.map().await?;
-        Totals::gather(&admin, &map, FIRST_PATIENCE).await;
-        // Leaders start counting when they are first asked.
-        busiest(&admin, &map, 0).await;
-        let mut earlier = Totals::gather(&admin, &map, MOUNT_PATIENCE).await;
-        loop {
-            admin.rpc.host().sleep(REFRESH).await;
-            let map = admin.map().await?;
-            let mut busiest = busiest(&admin, &map, args.rows).await;
-            let totals = Totals::gather(&admin, &map, MOUNT_PATIENCE).await;
-            busiest.nodes = totals.busiest_since(&earlier, args.rows);
-            earlier = totals;
-            let screen = match args.json {
-                true => serde_json::to_string_pretty(&busiest)?,
-                false => render(&busiest),
-            };
-            writeln!(std::io::stdout(), "{}{screen}", if is_live { CLEAR_SCREEN } else { "" })?;
-            if !is_live {
-                return Ok(ExitCode::SUCCESS);
-            }
-        }
+    let sample = Sample { rows: args.rows, is_first: true.into() };
+    enquiry::ask_until(&args.target, &sample, |busiest| {
+        sample.is_first.set(false);
+        let screen = match args.json {
+            true => serde_json::to_string_pretty(&busiest)?,
+            false => render(&busiest),
+        };
+        writeln!(std::io::stdout(), "{}{screen}", if is_live { CLEAR_SCREEN } else { "" })?;
+        Ok((!is_live).then_some(ExitCode::SUCCESS))
     })
 }
 
 /// Asks every shard what it has done since it was last asked.
-pub async fn busiest(admin: &Admin, map: &ClusterMap, rows: usize) -> Busiest {
+pub async fn busiest(admin: &Admin, map: &ClusterMap, rows: usize, viewer: &Viewer) -> Busiest {
     let ask = async |&shard| (shard, admin.ask_shard(map, shard, &GetBusy { shard }).await);
     let (mut busiest, mut files) = (Busiest::default(), Vec::new());
     for (shard, reply) in join_all(map.shards.keys().map(ask)).await {
@@ -171,28 +192,15 @@ pub async fn busiest(admin: &Admin, map: &ClusterMap, rows: usize) -> Busiest {
     busiest.shards.sort_by(Row::busier_first);
     busiest.shards.truncate(rows);
     files.sort_by(|(_, a), (_, b)| a.busier_first(b));
-    let named = files.into_iter().take(rows).map(async |(ino, row)| {
-        let path = path_of(admin, map, ino).await;
-        Row { name: path.unwrap_or_else(|| format!("(inode {ino})").into()), ..row }
+    let is_operator = *viewer == Viewer::Operator;
+    files.truncate(if is_operator || rows == 0 { rows } else { CANDIDATES_MAX });
+    let named = files.into_iter().map(async |(ino, row)| {
+        let path = viewer.path_of(admin, map, ino, &[]).await;
+        let name = path.or_else(|| is_operator.then(|| format!("(inode {ino})").into()))?;
+        Some(Row { name, ..row })
     });
-    busiest.files = join_all(named).await;
+    busiest.files = join_all(named).await.into_iter().flatten().take(rows).collect();
     busiest
-}
-
-/// Gives nothing if the inode's latest name has been removed.
-async fn path_of(admin: &Admin, map: &ClusterMap, mut ino: Ino) -> Option<Vec<u8>> {
-    let locate = async |ino: Ino, cookie| {
-        admin.ask_shard(map, ino.shard(), &Locate { ino, cookie }).await.ok()
-    };
-    let (mut path, mut place) = (Vec::new(), locate(ino, None).await?.place);
-    for _ in 0..DEPTH_MAX {
-        let Some((dir, cookie)) = place else { break };
-        let parent = locate(dir, Some(cookie)).await?;
-        let (name, _) = parent.child.filter(|(_, entry)| entry.ino == ino)?;
-        path = [b"/", &name.0[..], &path].concat();
-        (ino, place) = (dir, parent.place);
-    }
-    (ino == Ino::ROOT).then(|| if path.is_empty() { "/".into() } else { path })
 }
 
 fn render(busiest: &Busiest) -> String {

@@ -45,13 +45,13 @@ pub enum CertificateError {
 pub enum Rights {
     /// It may vote, store and administer.
     Storage,
-    /// It may only mount.
+    /// It may only mount, and look on.
     Workstation,
 }
 
 impl Rights {
     pub fn allow(self, role: Role) -> bool {
-        self == Self::Storage || role == Role::Mount
+        self == Self::Storage || role.is_for_workstations()
     }
 }
 

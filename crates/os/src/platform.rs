@@ -27,7 +27,7 @@ pub(crate) struct OsPlatform {
 /// How many of a role's disk jobs run at once.
 fn disk_threads(role: Role) -> usize {
     match role {
-        Role::Council | Role::Admin => 4,
+        Role::Council | Role::Admin | Role::Onlooker => 4,
         Role::Shard => 8,
         Role::Store | Role::Mount => 32,
     }

@@ -13,7 +13,9 @@ use std::{
 };
 
 use baton_host::{Host, Map, NetEvent, Packet};
-use baton_wire::{Address, Call, Cast, DecodeError, Level, NodeId, Role};
+use baton_wire::{
+    Address, Call, Cast, DecodeError, Level, NodeId, Role, limits::ONLOOKERS_METHODS,
+};
 use bytes::{Buf, BufMut, Bytes};
 use futures::channel::oneshot;
 use serde::{Serialize, de::DeserializeOwned};
@@ -200,7 +202,7 @@ impl Rpc {
                 host.send(from, pack(level, BEHIND, C::METHOD, number, &(), Bytes::new()));
                 return Ok(());
             }
-            let work = handler(from, unpack(&packet.head)?, packet.bulk);
+            let work = handler(as_served(from), unpack(&packet.head)?, packet.bulk);
             let replier = host.clone();
             host.spawn(async move {
                 let (reply, bulk) = work.await;
@@ -219,7 +221,7 @@ impl Rpc {
     pub fn restrict(&self, method: u16, senders: &'static [Role]) {
         let handler = self.0.handlers.borrow_mut().remove(&method).expect("the method is served");
         self.register(method, move |request| {
-            if senders.contains(&request.from.role) {
+            if senders.contains(&as_served(request.from).role) {
                 return handler(request);
             }
             forbid(request.from, method);
@@ -295,7 +297,7 @@ impl Endpoint {
     /// higher one, so a mount's claim is given to the caller, to wait for.
     fn take_level(&self, from: Address, packet: &Packet) -> Option<Level> {
         let (ours, theirs) = (self.host.level(), Level::split_any(&packet.head).0);
-        if from.role != Role::Mount {
+        if !from.role.is_for_workstations() {
             ours.learn(theirs);
         }
         (theirs.written() > ours.get()).then_some(theirs)
@@ -312,10 +314,11 @@ impl Endpoint {
 
     fn take_request(&self, from: Address, method: u16, number: u64, packet: Packet) {
         let screen = self.screen.borrow().clone();
-        if screen.is_some_and(|passes| !passes(from, method)) {
+        let oversteps = from.role == Role::Onlooker && !ONLOOKERS_METHODS.contains(&method);
+        if oversteps || screen.is_some_and(|passes| !passes(from, method)) {
             return forbid(from, method);
         }
-        let (is_rationed, len) = (from.role == Role::Mount, packet.head.len());
+        let (is_rationed, len) = (from.role.is_for_workstations(), packet.head.len());
         let share = is_rationed.then(|| self.rations.draw(from.node, method, len)).flatten();
         if is_rationed && share.is_none() {
             return tracing::warn!(?from, method, len, "dropped a request beyond a mount's ration");
@@ -341,6 +344,11 @@ impl Endpoint {
             }
         });
     }
+}
+
+/// Those calls of an onlooker that get as far as a handler are served like an operator's.
+fn as_served(from: Address) -> Address {
+    if from.role == Role::Onlooker { Address { role: Role::Admin, ..from } } else { from }
 }
 
 fn forbid(from: Address, method: u16) {

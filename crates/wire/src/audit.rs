@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ino, SessionId, ShardId, TrioId, call,
+    Ino, SessionId, ShardId, Since, TrioId, call,
     fs::{Attr, ChunkRef, Entry, Lock, Name},
     shard::Refusal,
 };
@@ -120,6 +120,17 @@ pub struct Located {
     /// A directory and a cookie. It is a hint: that name may have been removed since.
     pub place: Option<(Ino, u64)>,
     pub child: Option<(Name, Entry)>,
+    #[serde(with = "Since::<7>")]
+    pub permissions: Option<Permissions>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permissions {
+    pub uid: u32,
+    pub gid: u32,
+    pub mode: u16,
+    /// The access control list as Linux presents it, if it says more than the mode.
+    pub acl: Option<Bytes>,
 }
 
 /// Asks a shard's leader what it is busy with. It counts only while it is being asked, so the first

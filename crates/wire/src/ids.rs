@@ -89,6 +89,21 @@ pub enum Role {
     Mount,
     /// A command run by an operator. It only calls, and is answered on its own connection.
     Admin,
+    /// It asks for its node's users. It counts as `Admin` for [a few calls](crate::limits::ONLOOKERS_METHODS),
+    /// and may make no other.
+    Onlooker,
+}
+
+impl Role {
+    /// Whether a workstation's certificate allows it. Such a sender may be lying.
+    pub fn is_for_workstations(self) -> bool {
+        matches!(self, Self::Mount | Self::Onlooker)
+    }
+
+    /// It does not listen, and is answered on its own connection.
+    pub fn only_calls(self) -> bool {
+        matches!(self, Self::Admin | Self::Onlooker)
+    }
 }
 
 impl Ino {

@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Call, Cast, Errno, Level,
-    council::{DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow},
+    activity::GetActivity,
+    admin::{GetAwaited, GetMap, GetStatus},
+    audit::{Explain, GetBusy, Locate},
+    council::{DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow, WatchMap},
     shard::{Ask, Change, Detour, Doubt, Query, Submit},
     snapshot::ReadPast,
-    store::{IsGone, Ping, ReadBlocks},
+    store::{Attest, IsGone, Ping, ReadBlocks},
     token::AwaitReleases,
 };
 
@@ -34,6 +37,20 @@ const READERS_METHODS: [u16; 15] = [
     IsGone::METHOD,
     Ping::METHOD,
     AwaitReleases::METHOD,
+];
+
+/// What [`Role::Onlooker`](crate::Role::Onlooker) may send. Any workstation can play it, even a
+/// read-only one, so none of these may change anything, or carry another call.
+pub const ONLOOKERS_METHODS: &[u16] = &[
+    GetStatus::METHOD,
+    GetMap::METHOD,
+    GetAwaited::METHOD,
+    WatchMap::METHOD,
+    Attest::METHOD,
+    GetActivity::METHOD,
+    GetBusy::METHOD,
+    Locate::METHOD,
+    Explain::METHOD,
 ];
 
 /// The default is none.

@@ -323,7 +323,7 @@ impl ClusterMap {
         self.nodes.get(&node).map(|info| info.limits).unwrap_or_default()
     }
 
-    /// Whether the sender's limits let it send this. A node that has any can be nothing but a mount.
+    /// Whether the sender's limits let it send this. An onlooker has a list of its own.
     pub fn lets_send(&self, from: Address, method: u16) -> bool {
         from.role != Role::Mount || self.limits_of(from.node).allow_method(method)
     }

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod enquiries;
 mod enrolment;
 mod import;
 mod import_foreign;

@@ -61,7 +61,7 @@ impl Patience {
             // A store with no room sends writers elsewhere, and goes on deleting.
             Role::Store => is_among(&OF_THE_MACHINE),
             // They keep nothing that they cannot do without.
-            Role::Mount | Role::Admin => false,
+            Role::Mount | Role::Admin | Role::Onlooker => false,
         }
     }
 

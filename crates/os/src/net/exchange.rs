@@ -17,8 +17,8 @@ use super::tls::Tls;
 use crate::{CertificateError, Credentials, Identity};
 
 /// In the order of their numbers on the wire.
-pub(super) const ROLES: [Role; 5] =
-    [Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
+pub(super) const ROLES: [Role; 6] =
+    [Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin, Role::Onlooker];
 
 /// A role this far behind loses what else its own node sends it.
 const INBOX_MAX: usize = 64 * 1024;
@@ -85,7 +85,7 @@ impl Exchange {
 
     /// A removed node has to be able to learn that it was removed, but not to give commands.
     pub(super) fn takes_the_banished(from: Role, to: Role) -> bool {
-        to == Role::Council && from != Role::Admin
+        to == Role::Council && !from.only_calls()
     }
 
     pub(super) fn open_inbox(&self, role: Role) -> mpsc::Receiver<Arrival> {

@@ -143,8 +143,7 @@ impl Switch {
 
     fn link_to(self: &Rc<Self>, to: Address) -> Option<Rc<Link>> {
         let mut links = self.links.borrow_mut();
-        // Commands do not listen.
-        if !links.contains_key(&to) && to.role != Role::Admin {
+        if !links.contains_key(&to) && !to.role.only_calls() {
             let link = Rc::new(Link::new(to, to.node, Some(clock::now())));
             links.insert(to, link.clone());
             spawn_local(self.clone().dial(link));

@@ -3,9 +3,11 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_wire::{
-    ChunkId, Ino,
-    audit::{Busy, Explain, Explanation, GetBusy, Locate, Located, Record, Scan, Scanned},
-    fs::{Data, Entry, Name},
+    ChunkId, Ino, Level,
+    audit::{
+        Busy, Explain, Explanation, GetBusy, Locate, Located, Permissions, Record, Scan, Scanned,
+    },
+    fs::{Attr, Data, Entry, Name},
     shard::{ListNamed, Named, Refusal},
     token::{Token, WriteToken},
 };
@@ -14,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::Leader;
 use crate::state::{
-    Command,
+    Command, acl,
     inode::{Inode, Writer},
     intents::Intent,
     locks::Waiter,
@@ -122,9 +124,16 @@ impl Leader {
         self: Rc<Self>,
         Locate { ino, cookie }: Locate,
     ) -> Result<Located, Refusal> {
+        // The permissions decide what a user is shown, so they must not be a deposed leader's.
+        self.confirm().await?;
         let records = self.records();
         let child = cookie.and_then(|cookie| records.get(Space::Entry.of(ino).and(cookie)));
-        Ok(Located { place: records.inode(ino).and_then(|inode| inode.place), child })
+        let Some(inode) = records.inode(ino) else { return Ok(Located::default()) };
+        let acl = records.xattrs(&inode).into_iter().find(|(name, _)| name == acl::ACCESS);
+        let Attr { uid, gid, mode, .. } = inode.attr;
+        let permissions = Permissions { uid, gid, mode, acl: acl.map(|(_, list)| list) };
+        let permissions = (self.host().level().get() >= Level(7)).then_some(permissions);
+        Ok(Located { place: inode.place, child, permissions })
     }
 
     pub async fn busy(self: Rc<Self>, _: GetBusy) -> Result<Busy, Refusal> {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::{records::Xattrs, steps::Seed};
 
-const ACCESS: &[u8] = b"system.posix_acl_access";
+pub const ACCESS: &[u8] = b"system.posix_acl_access";
 const DEFAULT: &[u8] = b"system.posix_acl_default";
 
 const VERSION: [u8; 4] = 2u32.to_le_bytes();

@@ -4,7 +4,7 @@
 //! rehearsal, to learn what a change needs and whose tokens it touches, and once from the log,
 //! where it takes effect only if those needs were met (I2).
 
-mod acl;
+pub mod acl;
 mod attributes;
 pub mod change;
 pub mod clones;

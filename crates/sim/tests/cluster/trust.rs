@@ -5,7 +5,7 @@ use baton_sim::name;
 use baton_wire::{
     Call, ChunkId, Level, NodeId, Role, SessionId,
     admin::{Evict, GetMap, GetStatus, SetRebuildCap, SetStanding},
-    audit::Scan,
+    audit::{Explain, Scan},
     council::{Announce, Join, Joined, Leave, Led, NeedTrio, Relay, Renew, Revoke},
     fs::Caller,
     map::Standing,
@@ -124,5 +124,22 @@ fn the_council_tells_a_removed_node_nothing_but_that() {
         let join = Join { after: 1, nonce: 1, endpoint: String::new(), level: Level::NEWEST };
         let answers = ask_all(&steal(stage, node, Role::Mount), &join).await;
         assert!(matches!(answers.iter().flatten().collect::<Vec<_>>()[..], [Joined::Removed]));
+    });
+}
+
+#[test]
+fn an_onlooker_sees_the_cluster_but_cannot_administer_or_delete() {
+    play(async |stage| {
+        let ino = stage.b.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
+        let (session, thief) =
+            (session_of(stage, NodeId(6)).await, steal(stage, A, Role::Onlooker));
+        assert!(!council_refuses(&thief, GetStatus).await);
+        assert!(!is_refused(&thief, Explain { ino }).await);
+
+        assert!(council_refuses(&thief, Evict { session }).await);
+        assert!(council_refuses(&thief, SetRebuildCap { bytes_per_second: Some(1) }).await);
+        assert!(is_refused(&thief, Scan { shard: ROOT.shard(), from: Default::default() }).await);
+        assert!(ask_all(&thief, &DeleteChunks { chunks: Vec::new() }).await.is_empty());
+        assert!(!stage.map().await.has_expired(session));
     });
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::Site;
-use crate::{status, top};
+use crate::{status, top, viewer::Viewer};
 
 const HOT_FILES: usize = 6;
 
@@ -19,7 +19,7 @@ impl Site {
         let mounts = join_all(mounted.map(|node| self.describe_mount(node))).await;
         let bounds = (0..BUCKETS).map(|bucket| Times::bound(bucket).as_secs_f64());
         let overview = json!({
-            "hot": top::busiest(&self.admin, &map, HOT_FILES).await.files,
+            "hot": top::busiest(&self.admin, &map, HOT_FILES, &Viewer::Anyone).await.files,
             "node": self.node(),
             "verdict": status::verdict(status.safety).1,
             "cluster": status::to_json(status),

@@ -1,0 +1,159 @@
+//! The node's side of an enquiry. It plays the onlooker, so whatever a user sends can change nothing.
+
+use std::{
+    cell::RefCell,
+    io,
+    os::{
+        fd::AsRawFd,
+        linux::net::SocketAddrExt,
+        unix::net::{self, SocketAddr},
+    },
+    path::Path,
+    rc::Rc,
+    time::Duration,
+};
+
+use anyhow::{Result, bail, ensure};
+use baton_host::{Either, race};
+use baton_os::{Machine, RoleThread};
+use baton_rpc::{Rpc, Seed};
+use baton_wire::{Level, Role};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{UnixListener, UnixStream},
+    time::{sleep, timeout},
+};
+
+use super::{Enquiry, RELEASE, Request, encode, socket_name};
+use crate::{admin::Admin, explain, status, top, viewer::Viewer};
+
+/// More are turned away, so that users cannot flood the council or fill the memory of the node.
+const AT_ONCE_MAX: usize = 8;
+const AT_ONCE_PER_USER: usize = 4;
+const REQUEST_MAX: usize = 16 * 1024;
+/// For a request to arrive, and for an answer to be taken.
+const TRANSFER_LIMIT: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
+/// `NGROUPS_MAX`.
+const GROUPS_MAX: usize = 65536;
+
+/// The service ends when the result is dropped.
+pub fn start(machine: &Machine, config: &Path, seeds: Vec<Seed>) -> io::Result<RoleThread<()>> {
+    let name = socket_name(config)?;
+    machine.spawn(Role::Onlooker, async move |host| {
+        accept(listen(&name).await, Admin::new(Rpc::new(host), &seeds)).await
+    })
+}
+
+/// The node's last process may still have the name, or a user may have taken it.
+async fn listen(name: &str) -> UnixListener {
+    let bind = || {
+        let listener = net::UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
+        listener.set_nonblocking(true)?;
+        UnixListener::from_std(listener)
+    };
+    loop {
+        match bind() {
+            Ok(listener) => return listener,
+            Err(error) => tracing::debug!(%error, "cannot listen for users' commands yet"),
+        }
+        sleep(PAUSE_AFTER_ERROR).await;
+    }
+}
+
+async fn accept(listener: UnixListener, admin: Admin) {
+    let being_served = Rc::new(RefCell::new(Vec::new()));
+    loop {
+        let Ok((mut peer, _)) = listener.accept().await else {
+            sleep(PAUSE_AFTER_ERROR).await;
+            continue;
+        };
+        let Ok(uid) = peer.peer_cred().map(|it| it.uid()) else { continue };
+        let mut users = being_served.borrow_mut();
+        let theirs = users.iter().filter(|it| **it == uid).count();
+        if users.len() >= AT_ONCE_MAX || theirs >= AT_ONCE_PER_USER {
+            let busy = refusal("this node is busy with other such commands; try again");
+            let _ = peer.into_std().and_then(|mut peer| io::Write::write(&mut peer, &busy));
+            continue;
+        }
+        users.push(uid);
+        let (users, admin) = (being_served.clone(), admin.clone());
+        tokio::task::spawn_local(async move {
+            let reply = serve(&mut peer, &admin).await;
+            let reply = reply.unwrap_or_else(|error| refusal(&format!("{error:#}")));
+            let _ = timeout(TRANSFER_LIMIT, peer.write_all(&reply)).await;
+            let at = users.borrow().iter().position(|it| *it == uid);
+            users.borrow_mut().swap_remove(at.expect("the user was entered"));
+        });
+    }
+}
+
+fn refusal(why: &str) -> Vec<u8> {
+    encode(&Err::<(), _>(why))
+}
+
+async fn serve(peer: &mut UnixStream, admin: &Admin) -> Result<Vec<u8>> {
+    let (viewer, request) = (viewer_of(peer)?, timeout(TRANSFER_LIMIT, receive(peer)).await??);
+    match race(dispatch(&request, admin, &viewer), peer.read_u8()).await {
+        Either::Left(reply) => reply,
+        Either::Right(_) => bail!("the command was interrupted"),
+    }
+}
+
+async fn receive(peer: &mut UnixStream) -> Result<Request> {
+    let len = peer.read_u32().await? as usize;
+    ensure!(len <= REQUEST_MAX, "the request is too long");
+    let mut bytes = vec![0; len];
+    peer.read_exact(&mut bytes).await?;
+    Ok(Level::decode(&bytes)?)
+}
+
+async fn dispatch(request: &Request, admin: &Admin, viewer: &Viewer) -> Result<Vec<u8>> {
+    let Request { release, name, enquiry } = request;
+    ensure!(release == RELEASE, "this machine's node runs release {RELEASE}, not {release}");
+    match name.as_str() {
+        status::Survey::NAME => answer::<status::Survey>(enquiry, admin, viewer).await,
+        top::Sample::NAME => answer::<top::Sample>(enquiry, admin, viewer).await,
+        explain::Subject::NAME => answer::<explain::Subject>(enquiry, admin, viewer).await,
+        _ => bail!("only root on a storage node can run that"),
+    }
+}
+
+async fn answer<E: Enquiry>(enquiry: &[u8], admin: &Admin, viewer: &Viewer) -> Result<Vec<u8>> {
+    let answer = Level::decode::<E>(enquiry)?.answer(admin, viewer).await?;
+    Ok(encode(&Ok::<_, String>(answer)))
+}
+
+/// Who the peer was when it connected.
+fn viewer_of(peer: &UnixStream) -> io::Result<Viewer> {
+    let who = peer.peer_cred()?;
+    if who.uid() == 0 {
+        return Ok(Viewer::Operator);
+    }
+    let mut groups = vec![0u32; GROUPS_MAX];
+    let (socket, mut len) = (peer.as_raw_fd(), size_of_val(&groups[..]) as libc::socklen_t);
+    let buffer = groups.as_mut_ptr().cast();
+    // SAFETY: the kernel writes at most `len` bytes, which is the buffer's size.
+    if unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERGROUPS, buffer, &mut len) }
+        != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    let groups = [&groups[..len as usize / size_of::<u32>()], &[who.gid()]].concat();
+    Ok(Viewer::User { uid: who.uid(), groups })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_enquiries() {
+        let request = Request { release: RELEASE.into(), name: "top".into(), enquiry: vec![1] };
+        baton_fuzz::fuzz(&[encode(&request), baton_fuzz::zeros()], 5_000, |bytes| {
+            drop(Level::decode::<Request>(bytes));
+            drop(Level::decode::<top::Sample>(bytes));
+            drop(Level::decode::<explain::Subject>(bytes));
+        });
+    }
+}

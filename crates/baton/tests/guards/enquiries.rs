@@ -1,0 +1,70 @@
+//! The commands that an ordinary user may run, and what they must not show.
+
+use crate::{common::Cluster, run};
+
+/// The user may list `open`, `listed` and, as a member of group 77, `crew`. They may only pass through `blind`.
+const TREE: &str = r#"
+    trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
+    # The user may be unable to reach the directory that the command was built in.
+    exec {binary}<"$(which baton)"
+    users_baton() { as_user /proc/self/fd/$binary "$@"; }
+    members_baton() { setpriv --reuid $user --regid $user --groups 77 /proc/self/fd/$binary "$@"; }
+    dirs='open listed crew blind barred secret/open'
+    (
+        cd mnt/0; umask 022; chmod 755 .; mkdir -p $dirs
+        for dir in $dirs; do echo data >$dir/f; done
+        chmod 700 listed secret; chmod 711 blind; chgrp 77 crew; chmod 750 crew
+        setfacl -m u:$user:rx listed; setfacl -m u:$user:- barred
+    )
+"#;
+
+#[test]
+fn top_and_the_web_page_name_only_the_files_that_their_reader_could_list() {
+    let script = r#"
+        python3 -c "import os, sys, time
+while True:
+    for dir in sys.argv[1:]: os.utime(f'mnt/1/{dir}/f')
+    time.sleep(0.02)" $dirs &
+        # It fails until the command has named all these files, and ends the test if it names any other.
+        names() {
+            "${@:2}" >report || return 1
+            grep -Eo '"(/[^"]*/f|/secret/[^"]*|\(inode[^"]*)"' report >named || return 1
+            if grep -Ev "^\"/($(tr ' ' '|' <<<$1))/f\"$" named; then exit 1; fi
+            test $(wc -l <named) = $(wc -w <<<$1)
+        }
+        has_secret() { baton top -n 99 >report && grep /secret/open/f report; }
+        await has_secret
+        await names 'open listed' users_baton top -n 99 --json
+        await names 'open listed crew' members_baton top -n 99 --json -c conf/5
+        await names open python3 -c "import http.client
+page = http.client.HTTPConnection('$web'); page.request('GET', '/overview.json')
+print(page.getresponse().read().decode())""#;
+    let cluster = Cluster::up_with(&["--mounts", "6"]);
+    run(&cluster, &format!("web={}\n{TREE}{script}", cluster.web_address(0)));
+}
+
+#[test]
+fn a_user_gets_the_status_and_explanations_only_of_files_that_they_can_reach() {
+    let script = r#"
+        for cluster in . conf/5/node.toml; do
+            await users_baton status -c $cluster >report; grep 'data is safe' report
+            for dir in open listed blind; do
+                await users_baton explain -c $cluster mnt/5/$dir/f >report; grep 'File, 5 B' report
+            done
+            fails 'Permission denied' users_baton evict 1 -c $cluster
+            # The descriptor gives the command the inode's number, as a good guess would.
+            for dir in crew barred secret/open; do
+                fails 'hidden from you' users_baton explain -c $cluster /dev/stdin <mnt/5/$dir/f
+            done
+        done
+        await members_baton explain mnt/0/crew/f
+        await baton explain -c conf/5 mnt/5/secret/open/f
+        ln mnt/0/secret/open/f mnt/0/open/published
+        await users_baton explain mnt/0/open/published
+        # This gives the number without the name.
+        touch alias; mount --bind mnt/0/blind/f alias
+        fails 'hidden from you' users_baton explain alias; umount alias
+        baton dev kill . 5
+        await fails 'no such node is running' users_baton status -c conf/5"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{TREE}{script}"));
+}
