@@ -1,6 +1,6 @@
 //! Figures in Prometheus's text format. `packaging/monitoring` has a dashboard and alerts for them.
 
-use std::{fmt::Display, fs, time::Duration};
+use std::{fs, time::Duration};
 
 use baton_os::{Machine, Traffic};
 use baton_wire::{
@@ -9,16 +9,22 @@ use baton_wire::{
     admin::{NodeStatus, Status},
     snapshot::Summary,
 };
+use num_traits::AsPrimitive;
+use prometheus::{
+    TextEncoder,
+    proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType},
+};
 use rustix::time::{ClockId, clock_gettime};
 
-pub const TYPE: &str = "text/plain; version=0.0.4";
+pub const TYPE: &str = prometheus::TEXT_FORMAT;
 
 /// What one node knows of itself.
 pub fn of_node(machine: &Machine, healthy: bool, activity: Option<Activity>) -> String {
     let mut page = Page::default();
-    let (node, version) = (machine.identity().node, env!("CARGO_PKG_VERSION"));
-    page.begin("baton_node_info", "gauge", "The node's number and release.");
-    page.sample(&format!("{{node=\"{node}\",version=\"{version}\"}}"), 1);
+    let node = machine.identity().node.to_string();
+    let labels = [("node", &*node), ("version", env!("CARGO_PKG_VERSION"))];
+    let info = labelled(gauge(1), &labels);
+    page.add("baton_node_info", MetricType::GAUGE, "The node's number and release.", [info]);
     page.gauge("baton_node_healthy", "1 if /health says ok.", u8::from(healthy));
     page.gauge(
         "baton_ballast_missing_bytes",
@@ -26,11 +32,11 @@ pub fn of_node(machine: &Machine, healthy: bool, activity: Option<Activity>) -> 
         machine.missing_ballast(),
     );
     let mut traffic = |name, help, bytes: fn(&Traffic) -> u64| {
-        page.begin(name, "counter", help);
-        for role in [Role::Council, Role::Shard, Role::Store, Role::Mount] {
-            let labels = format!("{{role=\"{role:?}\"}}").to_lowercase();
-            page.sample(&labels, bytes(machine.traffic(role)));
-        }
+        let by_role = [Role::Council, Role::Shard, Role::Store, Role::Mount].map(|role| {
+            let label = format!("{role:?}").to_lowercase();
+            labelled(counter(bytes(machine.traffic(role))), &[("role", &label)])
+        });
+        page.add(name, MetricType::COUNTER, help, by_role);
     };
     traffic("baton_sent_bytes_total", "Sent to other nodes.", Traffic::bytes_sent);
     traffic("baton_received_bytes_total", "Received from other nodes.", Traffic::bytes_received);
@@ -40,7 +46,7 @@ pub fn of_node(machine: &Machine, healthy: bool, activity: Option<Activity>) -> 
         page.gauge("process_resident_memory_bytes", "Memory in use.", bytes);
     }
     activity.inspect(|activity| add_mount(&mut page, activity));
-    page.text
+    page.encode()
 }
 
 fn add_mount(page: &mut Page, activity: &Activity) {
@@ -55,21 +61,11 @@ fn add_mount(page: &mut Page, activity: &Activity) {
     let ShardTraffic { requests, recalls } = activity.traffic;
     page.counter("baton_mount_shard_requests_total", "Sent to shards' leaders.", requests);
     page.counter("baton_mount_recalls_total", "Times that a leader took tokens back.", recalls);
-    page.begin("baton_mount_request_seconds", "histogram", "The time to serve the kernel.");
-    for (work, times) in Work::ALL.iter().zip(&activity.times) {
-        let label = format!("work=\"{work:?}\"").to_lowercase();
-        let mut count = 0;
-        for (bucket, in_bucket) in times.counts.iter().enumerate() {
-            count += in_bucket;
-            let bound = match bucket + 1 {
-                BUCKETS => "+Inf".into(),
-                _ => Times::bound(bucket).as_secs_f64().to_string(),
-            };
-            page.sample(&format!("_bucket{{{label},le=\"{bound}\"}}"), count);
-        }
-        page.sample(&format!("_sum{{{label}}}"), times.total.as_secs_f64());
-        page.sample(&format!("_count{{{label}}}"), count);
-    }
+    let by_work = Work::ALL.iter().zip(&activity.times).map(|(work, times)| {
+        labelled(histogram(times), &[("work", &format!("{work:?}").to_lowercase())])
+    });
+    let help = "The time to serve the kernel.";
+    page.add("baton_mount_request_seconds", MetricType::HISTOGRAM, help, by_work);
 }
 
 fn resident_bytes() -> Option<u64> {
@@ -122,36 +118,82 @@ pub fn of_cluster(status: &Status) -> String {
         "Every chunk in reach was verified within this time. NaN while that is not known.",
         known.map_or(f64::NAN, |unverified| unverified.age.as_secs_f64()),
     );
-    page.begin("baton_trios", "gauge", "Trios, by their complete copies in touch.");
-    for (copies, count) in status.trios_by_copies.iter().enumerate() {
-        page.sample(&format!("{{copies=\"{copies}\"}}"), count);
-    }
-    page.text
+    let trios = status.trios_by_copies.iter().enumerate();
+    let trios =
+        trios.map(|(copies, count)| labelled(gauge(*count), &[("copies", &copies.to_string())]));
+    page.add("baton_trios", MetricType::GAUGE, "Trios, by their complete copies in touch.", trios);
+    page.encode()
 }
 
 #[derive(Default)]
-struct Page {
-    text: String,
-    metric: &'static str,
-}
+struct Page(Vec<MetricFamily>);
 
 impl Page {
-    fn begin(&mut self, metric: &'static str, kind: &str, help: &str) {
-        self.text += &format!("# HELP {metric} {help}\n# TYPE {metric} {kind}\n");
-        self.metric = metric;
+    fn add(
+        &mut self,
+        name: &str,
+        kind: MetricType,
+        help: &str,
+        metrics: impl IntoIterator<Item = Metric>,
+    ) {
+        let mut family = MetricFamily::default();
+        family.set_name(name.into());
+        family.set_help(help.into());
+        family.set_field_type(kind);
+        family.set_metric(Vec::from_iter(metrics));
+        self.0.push(family);
     }
 
-    fn sample(&mut self, suffix: &str, value: impl Display) {
-        self.text += &format!("{}{suffix} {value}\n", self.metric);
+    fn gauge(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
+        self.add(name, MetricType::GAUGE, help, [gauge(value)]);
     }
 
-    fn gauge(&mut self, metric: &'static str, help: &str, value: impl Display) {
-        self.begin(metric, "gauge", help);
-        self.sample("", value);
+    fn counter(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
+        self.add(name, MetricType::COUNTER, help, [counter(value)]);
     }
 
-    fn counter(&mut self, metric: &'static str, help: &str, value: impl Display) {
-        self.begin(metric, "counter", help);
-        self.sample("", value);
+    fn encode(&self) -> String {
+        TextEncoder::new().encode_to_string(&self.0).expect("each family has a name and a metric")
     }
+}
+
+fn labelled(mut metric: Metric, labels: &[(&str, &str)]) -> Metric {
+    let pair = |&(name, value): &(&str, &str)| {
+        let mut pair = LabelPair::default();
+        pair.set_name(name.into());
+        pair.set_value(value.into());
+        pair
+    };
+    metric.set_label(labels.iter().map(pair).collect());
+    metric
+}
+
+fn gauge(value: impl AsPrimitive<f64>) -> Metric {
+    let (mut metric, mut gauge) = (Metric::default(), Gauge::default());
+    gauge.set_value(value.as_());
+    metric.set_gauge(gauge);
+    metric
+}
+
+fn counter(value: impl AsPrimitive<f64>) -> Metric {
+    let (mut metric, mut counter) = (Metric::default(), Counter::default());
+    counter.set_value(value.as_());
+    metric.set_counter(counter);
+    metric
+}
+
+fn histogram(times: &Times) -> Metric {
+    let bucket = |index| {
+        let mut bucket = Bucket::default();
+        bucket.set_upper_bound(Times::bound(index).as_secs_f64());
+        bucket.set_cumulative_count(times.counts[..=index].iter().sum());
+        bucket
+    };
+    let (mut metric, mut histogram) = (Metric::default(), Histogram::default());
+    // The encoder adds the last, which has no bound.
+    histogram.set_bucket((0..BUCKETS - 1).map(bucket).collect());
+    histogram.set_sample_count(times.counts.iter().sum());
+    histogram.set_sample_sum(times.total.as_secs_f64());
+    metric.set_histogram(histogram);
+    metric
 }
