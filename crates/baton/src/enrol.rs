@@ -3,11 +3,12 @@
 //! `init` and `invite` make up a token and wait at a desk. The token is the seed of a throw-away
 //! certificate authority, so `join` and the desk can authenticate each other with the transport
 //! that nodes use. The desk hands out node numbers and real certificates. The token lives only in
-//! its memory, so it expires when the command ends.
+//! its memory, so it expires when the command ends. Only that of a lasting invitation is in a file.
 
 mod clerk;
 mod desk;
 mod install;
+mod lobby;
 mod protocol;
 mod register;
 
@@ -76,20 +77,31 @@ Run it on the machine where `baton init` ran, which has the cluster's authority.
 Examples:
   baton invite --nodes 40
   baton invite --workstations --minutes 10
-  baton invite --workstations --read-only")]
+  baton invite --workstations --read-only
+  baton invite --transient --token-file /etc/baton/transient.token")]
 pub struct InviteArgs {
     /// How many machines may join
     #[arg(long, value_name = "N", default_value_t = 1)]
     nodes: usize,
     /// They may only mount: not store, vote or administer
-    #[arg(long)]
+    #[arg(long, group = "mounts")]
     workstations: bool,
     /// Those workstations may read and lock files but change nothing, even as root
-    #[arg(long, requires = "workstations")]
+    #[arg(long, requires = "mounts")]
     read_only: bool,
     /// How long the token lasts
     #[arg(long, default_value_t = 60)]
     minutes: u32,
+    /// Admit any number of machines that only mount, and that are forgotten once they have gone.
+    /// It runs until the token's file is deleted
+    #[arg(long, group = "mounts", requires = "token_file", conflicts_with_all = ["nodes", "minutes"])]
+    transient: bool,
+    /// Where the lasting token is kept. If there is no such file, it is made with a new token
+    #[arg(long, value_name = "FILE", requires = "transient")]
+    token_file: Option<PathBuf>,
+    /// Where to wait for transient machines [default: the port before the node's]
+    #[arg(long, requires = "transient", value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
     /// This machine's configuration file
     #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
     config: PathBuf,
@@ -149,9 +161,16 @@ pub fn init(args: &InitArgs) -> Result<ExitCode> {
 
 pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
     let target = Target::at(&args.config);
+    let limits = Limits { is_read_only: args.read_only };
+    ensure!(
+        args.transient || args.token_file.is_none() && args.port.is_none(),
+        "--token-file and --port are only for --transient"
+    );
+    if let Some(token_file) = &args.token_file {
+        return lobby::serve(target, token_file, args.port, limits).map(|()| ExitCode::SUCCESS);
+    }
     let config = target.config()?;
     let map = target.run(async |admin| admin.map().await)?;
-    let limits = Limits { is_read_only: args.read_only };
     ensure!(
         limits == Limits::default() || map.level >= limits::LEVEL,
         "an older release would not enforce limits; run `baton upgrade finish` first"
@@ -170,8 +189,11 @@ pub fn join(args: &JoinArgs) -> Result<ExitCode> {
         "a token cannot be an argument, since other users can read those. If that was one, \
          interrupt the inviter and start it again; give the new token in --token-file, or when asked"
     );
-    args.place.ensure_no_node()?;
+    if !args.place.has_transient_node() {
+        args.place.ensure_no_node()?;
+    }
     let token = args.token_file.as_deref().map_or_else(Token::ask, Token::read)?;
+    args.place.clear_transient_node()?;
     let disk = args.place.claim()?;
     let address = match &args.address {
         Some(address) => address.clone(),

@@ -48,3 +48,50 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
         fails 'workstation cannot administer' baton invite -c 7/node.toml"#
     ));
 }
+
+#[test]
+fn transient_mounts_come_and_go_on_one_invitation_until_it_is_revoked() {
+    Cluster::empty().sh(&format!(
+        r#"{MACHINES}
+        printf %064d $RANDOM$RANDOM >founding
+        store() {{ echo --token-file founding --config $1/node.toml --data-dir $1/data --no-mount; }}
+        baton init $net.1 $(store 1) >out & waiting=($!)
+        await grep -q 'baton join' out
+        for i in 2 3 4 5; do baton join $net.1 --address $net.$i $(store $i) & waiting+=($!); done
+        for job in ${{waiting[@]}}; do wait $job; done
+        for i in 1 2 3 4 5; do start $i; done
+        await baton status -c 1
+
+        baton invite -c 1/node.toml --transient --token-file token >lasting & lobby=$!
+        await grep -q 'baton join' lasting
+        test $(stat -c %a token) = 600
+        come() {{ $(grep 'baton join' lasting) --address $net.$1 $(place $1); }}
+        listed() {{ {{ baton status -c 1 --json || true; }} | grep -Eo '"node": *1[0-9]{{6}}' | grep -Eo '[0-9]+' | xargs; }}
+        come 6; start 6; leaver=$!
+        come 7; start 7
+        for i in 6 7; do await mountpoint -q $i/mnt; done
+        test "$(listed)" = '1000000 1000001'
+        fails 'stop it first' come 6
+
+        # What it has not even closed is saved as it leaves.
+        exec 3>6/mnt/frame; echo rendered >&3
+        kill $leaver; wait $leaver; exec 3>&-
+        test "$(listed)" = 1000001
+        grep rendered 7/mnt/frame
+        fails 'has been forgotten; run' baton node --config 6/node.toml
+        come 6; start 6; await grep rendered 6/mnt/frame
+        test "$(listed)" = '1000001 1000002'
+
+        baton drain 1000001 -c 1
+        await grep -q 'has been forgotten' 7/log
+        fails 'Input/output error' touch 7/mnt/late
+        test "$(ls 6/mnt)" = frame
+
+        # An ordinary invitation works beside it, and gives an ordinary number.
+        baton invite -c 1/node.toml --workstations >mounting 2>&1 & await grep -Eq '[0-9a-f]{{64}}' mounting
+        join mounting --address $net.8 $(place 8); wait $!; grep 'is node 5 ' mounting
+
+        rm token; wait $lobby
+        echo more >>6/mnt/frame"#
+    ));
+}

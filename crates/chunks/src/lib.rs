@@ -39,6 +39,9 @@ use crate::{
     write::Writer,
 };
 
+/// Within the data directory.
+pub const DISK_CACHE_DIR: &str = "cache";
+
 /// The most bytes that are being read ahead at once.
 const PREFETCH_MAX: u64 = 32 << 20;
 

@@ -143,7 +143,7 @@ impl Writer {
 
     /// There must be no await between this and the choice of the attempt's trio.
     fn take_seq(&self) -> u64 {
-        let (next, version) = (self.next_seq.get(), self.atlas.with(|map| map.version));
+        let (next, version) = (self.next_seq.get(), self.atlas.with(|map| map.placement_version()));
         let seq = next.max(ChunkId::first_seq(version) + next % (1 << ChunkId::COUNT_BITS));
         self.next_seq.set(seq + 1);
         seq

@@ -175,9 +175,12 @@ impl Client {
         client
     }
 
-    /// Finishes once the client has a session that has been renewed.
+    /// Finishes once the client has a session that has been renewed, or [never can](Self::is_forgotten).
     pub async fn ready(&self) {
-        self.0.session_changed.until(|| self.usable_session().is_some()).await;
+        self.0
+            .session_changed
+            .until(|| self.usable_session().is_some() || self.is_forgotten())
+            .await;
     }
 
     /// See [`Chunks::keep_all_for`].

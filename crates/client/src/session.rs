@@ -20,6 +20,8 @@ pub(crate) struct Session {
     stage: Stage,
     /// It came from the node's last process, and may have expired in between.
     is_inherited: bool,
+    /// The council will never give this node another.
+    is_removed: bool,
     window_end: Time,
     /// When the last renewal that was answered was sent.
     renewed: Option<Time>,
@@ -129,8 +131,22 @@ impl Client {
             if let Some(id) = self.usable_session() {
                 return Ok(id);
             }
+            self.check_membership()?;
             patience.wait(&self.0.session_changed, "the council").await?;
         }
+    }
+
+    /// Whether this is a transient mount that the cluster has let go.
+    pub fn is_forgotten(&self) -> bool {
+        self.0.session.borrow().is_removed && self.0.host.node().is_transient()
+    }
+
+    fn check_membership(&self) -> Result<()> {
+        if self.0.session.borrow().is_removed {
+            tracing::warn!("EIO: this node no longer belongs to the cluster");
+            return Err(Errno::IO);
+        }
+        Ok(())
     }
 
     /// Runs calls whose right to be made was checked in this session. If it ends first, they fail
@@ -180,7 +196,17 @@ impl Client {
                 Some(Joined::Session(id)) => return id,
                 Some(Joined::Behind(latest)) => after = latest,
                 Some(Joined::Removed) => {
-                    tracing::error!("this node was removed from the cluster and cannot mount it");
+                    let remedy = match self.0.host.node().is_transient() {
+                        true => {
+                            ". It was transient, and has been forgotten: stop it, and run `baton join` again"
+                        }
+                        false => "",
+                    };
+                    tracing::error!(
+                        "this node was removed from the cluster and cannot mount it{remedy}"
+                    );
+                    self.0.session.borrow_mut().is_removed = true;
+                    self.0.session_changed.notify();
                     self.0.host.sleep(LEASE).await;
                 }
                 Some(Joined::Outdated(format)) => {
@@ -208,6 +234,7 @@ impl Client {
             if let Some(contact) = self.contact() {
                 return Ok(contact);
             }
+            self.check_membership()?;
             self.0.session.borrow_mut().is_renewal_awaited = true;
             self.0.renew_now.notify();
             patience.wait(&self.0.session_changed, "the council").await?;

@@ -173,8 +173,14 @@ impl Leases {
         expiring.map(|(&session, _)| session).filter(|&it| !map.has_expired(it)).collect()
     }
 
-    pub fn longest_silence(&self) -> Duration {
-        self.sessions.values().map(|lease| lease.silence).max().unwrap_or_default()
+    pub fn forget(&mut self, map: &ClusterMap) {
+        self.shown.retain(|node, _| !map.has_forgotten(*node));
+    }
+
+    pub fn longest_silence_of_a_store(&self, map: &ClusterMap) -> Duration {
+        let stores = |node| map.nodes.get(&node).is_some_and(|info| info.stores);
+        let leases = self.sessions.iter().filter(|(session, _)| stores(session.node));
+        leases.map(|(_, lease)| lease.silence).max().unwrap_or_default()
     }
 
     /// Whether some mount has stopped renewing and may still trust its caches, so that changes wait.

@@ -201,6 +201,9 @@ impl Makings {
     }
 
     async fn mount_afresh(mut self) -> io::Result<Mount> {
+        if self.client.is_forgotten() {
+            return Err(io::Error::other("this node has been forgotten; run `baton join` again"));
+        }
         // Shards would refuse each change. This way programs hear it from `open`, and `mount` shows it.
         if self.client.limits().is_read_only {
             self.options.restrictions = self.options.restrictions.and_read_only();

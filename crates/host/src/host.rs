@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, rc::Rc, sync::Arc, time::Duration};
 
-use baton_wire::{Address, NodeId, fs::Timestamp};
+use baton_wire::{Address, NodeId, fs::Timestamp, transient::Forgotten};
 use futures::{
     channel::oneshot,
     future::{AbortHandle, Abortable, LocalBoxFuture, pending},
@@ -40,6 +40,8 @@ pub trait Platform {
     /// Tells all of this node's roles that another node has been removed. From then on its
     /// certificate is good only for hearing that from the council.
     fn banish(&self, _node: NodeId) {}
+    /// The same for the nodes that have been forgotten, of which nothing else is kept.
+    fn forget(&self, _forgotten: Forgotten) {}
     /// Queues a packet, which may be lost, delayed, reordered or repeated. Never calls back.
     fn send(&self, to: Address, packet: Packet);
     /// The peers with which packets have lately queued for [`BACKLOG_AFTER`](crate::BACKLOG_AFTER)

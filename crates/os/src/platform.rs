@@ -9,7 +9,7 @@ use std::{
 };
 
 use baton_host::{ClusterLevel, Disk, NetEvent, Packet, Platform, Time};
-use baton_wire::{Address, NodeId, Role, fs::Timestamp};
+use baton_wire::{Address, NodeId, Role, fs::Timestamp, transient::Forgotten};
 use futures::future::LocalBoxFuture;
 
 use crate::{clock, machine::thread_name, net::Switch, pool::Pool, vigil::Vigil};
@@ -98,6 +98,10 @@ impl Platform for OsPlatform {
 
     fn banish(&self, node: NodeId) {
         self.switch.banish(node);
+    }
+
+    fn forget(&self, forgotten: Forgotten) {
+        self.switch.forget(forgotten);
     }
 
     fn backlogs(&self) -> Vec<(Address, Time)> {

@@ -96,8 +96,12 @@ impl MapWatch {
         }
         let news = update.news_since(self.get().version);
         introduce(self.0.rpc.host(), &news);
+        let may_forget = news.may_forget();
         self.0.map.borrow_mut().take(news);
         let map = self.get();
+        if may_forget {
+            self.0.rpc.host().forget(map.forgotten());
+        }
         self.0.rpc.host().level().learn(map.level);
         self.0.council.observe(&map);
         self.0.changed.notify();

@@ -74,6 +74,11 @@ impl Routes {
         reply
     }
 
+    /// Drops the ways round to nodes that have been forgotten.
+    pub fn forget(&self) {
+        self.relays.borrow_mut().retain(|peer, _| !self.map.get().has_forgotten(peer.node));
+    }
+
     /// Spares the next call its silent attempt.
     pub fn expect_cut(&self, peer: Address) {
         if !self.relays.borrow().contains_key(&peer) {

@@ -20,6 +20,7 @@ use baton_wire::{
     map::ClusterMap,
     shard::ResignShards,
     timing::RESIGN_DELAY_MAX,
+    transient::Admit,
 };
 use baton_world::World;
 use futures::{
@@ -140,7 +141,21 @@ impl Cluster {
 
     /// Starts a new storage node in this rack, or with `None` a workstation.
     pub fn add(&self, rack: Option<String>) -> NodeId {
-        let node = NodeId(self.nodes.borrow().len() as u32);
+        let lasting = self.nodes.borrow().keys().filter(|node| !node.is_transient()).count();
+        self.add_as(NodeId(lasting as u32), rack)
+    }
+
+    /// Starts a transient mount, under the number that the council gives it.
+    pub async fn admit(&self) -> NodeId {
+        let admit = Admit {
+            endpoint: String::new(),
+            limits: Default::default(),
+            nonce: self.operator.host().random(),
+        };
+        self.add_as(self.ask(admit).await.expect("the cluster takes transient mounts"), None)
+    }
+
+    fn add_as(&self, node: NodeId, rack: Option<String>) -> NodeId {
         self.nodes.borrow_mut().insert(
             node,
             Node {
@@ -215,8 +230,10 @@ impl Cluster {
         self.start(node);
     }
 
+    /// Without the transient ones.
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.nodes.borrow().iter().filter(|it| !it.1.is_retired).map(|it| *it.0).collect()
+        let nodes = self.nodes.borrow();
+        nodes.iter().filter(|it| !it.1.is_retired && !it.0.is_transient()).map(|it| *it.0).collect()
     }
 
     /// Leaves a node that has stopped for good out of [`Self::nodes`].

@@ -12,6 +12,7 @@ mod mishaps;
 mod operators;
 mod releases;
 mod syncs;
+mod turnover;
 mod upgrade;
 mod upheaval;
 
@@ -30,7 +31,7 @@ use baton_world::{DRIFT_MAX_PPM, DiskFaults, Envelope, Rng, Verdict, World};
 use crate::{
     Cluster, Trouble, Violation,
     check::{Expectation, PROMISED},
-    workload::Pace,
+    workload::{Pace, Workload},
 };
 
 /// Blocks of method numbers: renewals, the council, shards, recalls, stores, Raft, transactions.
@@ -154,7 +155,11 @@ impl Nemesis {
     }
 
     /// Returns once every fault has been undone.
-    pub async fn cause(&self, trouble: Trouble) -> Result<Vec<Expectation>, Violation> {
+    pub async fn cause(
+        &self,
+        trouble: Trouble,
+        workloads: &[Rc<dyn Workload>],
+    ) -> Result<Vec<Expectation>, Violation> {
         if self.chance(0.5) {
             for node in self.cluster.nodes() {
                 self.world.set_drift(node, self.pick(&[-DRIFT_MAX_PPM, 0, DRIFT_MAX_PPM]));
@@ -196,6 +201,10 @@ impl Nemesis {
             }
             Trouble::Mishap => {
                 self.mishap().await?;
+                None
+            }
+            Trouble::Turnover => {
+                self.turnover(workloads).await?;
                 None
             }
             Trouble::NewRelease => self.new_release().await?,

@@ -56,6 +56,8 @@ pub enum Trouble {
     Blackout,
     /// Nodes go between this release and one of the next level, and the upgrade is finished or undone.
     NewRelease,
+    /// Programs run on transient mounts that leave, die, or are forgotten and wake, often amid chaos.
+    Turnover,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -78,6 +80,8 @@ pub const BAD_SYNCS: Range<u64> = 15_000_000_000..16_000_000_000;
 pub const BLACKOUTS: Range<u64> = 17_000_000_000..18_000_000_000;
 /// The seeds that stand for [`Trouble::NewRelease`].
 pub const NEW_RELEASES: Range<u64> = 23_000_000_000..24_000_000_000;
+/// The seeds that stand for [`Trouble::Turnover`].
+pub const TURNOVERS: Range<u64> = 29_000_000_000..30_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -96,6 +100,7 @@ impl Plan {
             _ if BAD_SYNCS.contains(&seed) => Trouble::BadSyncs,
             _ if BLACKOUTS.contains(&seed) => Trouble::Blackout,
             _ if NEW_RELEASES.contains(&seed) => Trouble::NewRelease,
+            _ if TURNOVERS.contains(&seed) => Trouble::Turnover,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,

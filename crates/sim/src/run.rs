@@ -89,7 +89,7 @@ async fn exercise(
         let operating = photographer::run(Program::new(cluster, NodeId(0), pace));
         programs.push(world.run_on(&world.host(DARKROOM, Role::Admin), operating.boxed_local()));
     }
-    let expectations = nemesis.cause(plan.trouble).await?;
+    let expectations = nemesis.cause(plan.trouble, &workloads).await?;
     pace.stop();
     let recovered =
         join(join_all(programs), join_all(nodes.iter().map(|n| probe(cluster, *n, pace))));

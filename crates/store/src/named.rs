@@ -18,7 +18,7 @@ impl Store {
     /// The chunks of the trio that files name, and that neither this store nor any holder in reach
     /// has. It waits for every shard, however long that takes.
     pub async fn find_missing(&self, trio: TrioId) -> Vec<ChunkRef> {
-        let map_version = self.map.get().version;
+        let map_version = self.map.get().placement_version();
         let mut shards = Vec::from_iter(self.map.get().shards.keys().copied());
         // Many stores may be doing this, and should not all begin at the same shard.
         shards.sort_by_cached_key(|_| self.host().random());

@@ -275,7 +275,7 @@ pub struct OnProbation(pub Vec<(ShardId, Vec<NodeId>)>);
 cast!(129, OnProbation);
 
 /// Expires the sender's own session, which it will never use again. The reply comes once that is
-/// logged.
+/// logged. A transient mount is removed too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leave {
     pub session: SessionId,

@@ -68,8 +68,9 @@ impl ChunkId {
         self.seq % (1 << Self::COUNT_BITS)
     }
 
-    /// An attempt has a `seq` of at least this if it began with this version of the map, or a
-    /// later one. Versions too large to fit all count as the same, and leave room to count on.
+    /// An attempt has a `seq` of at least this if it began with this
+    /// [version of the map](crate::map::ClusterMap::placement_version), or a later one.
+    /// Versions too large to fit all count as the same, and leave room to count on.
     pub fn first_seq(map_version: u64) -> u64 {
         map_version.min(u64::MAX >> (Self::COUNT_BITS + 1)) << Self::COUNT_BITS
     }

@@ -26,6 +26,7 @@ pub mod store;
 pub mod times;
 pub mod timing;
 pub mod token;
+pub mod transient;
 
 pub use codec::{Call, Cast, DecodeError, decode, encode};
 pub use errno::Errno;

@@ -46,8 +46,12 @@ pub struct ClusterMap {
     pub quotas: BTreeMap<ProjectId, Quota>,
     /// In place of [`WINDOW`](crate::timing::WINDOW).
     pub window: Option<Duration>,
-    /// The highest number of a node that has been forgotten. One up to here that is not listed stays fenced.
+    /// The highest number of a node that has been forgotten. A [transient](crate::transient) one up to here
+    /// that is not listed stays fenced.
     pub forgotten_through: Option<NodeId>,
+    /// How many of the versions were only for transient mounts' comings and goings.
+    #[serde(with = "Since::<7>")]
+    pub turnover: u64,
 }
 
 /// The tree as each shard had it just before it logged some expiry number.
@@ -90,7 +94,7 @@ pub struct NodeInfo {
     /// The newest level that its release speaks, as of its last start.
     #[serde(with = "Since::<6>")]
     pub level: Level,
-    /// Reserved for a mount that is to be forgotten once it has left.
+    /// A mount that is to be forgotten once it has left. Its number says so too.
     #[serde(with = "Since::<6>")]
     pub is_transient: bool,
     /// They come from its invitation, and never change.
@@ -279,6 +283,7 @@ impl ClusterMap {
 
     pub fn apply(&mut self, change: MapChange) {
         self.version += 1;
+        self.turnover = self.turnover.saturating_add(self.is_turnover(&change).into());
         match change {
             MapChange::Node(id, info) => drop(self.nodes.insert(id, info)),
             MapChange::Session(node, info) => {
@@ -288,7 +293,11 @@ impl ClusterMap {
             MapChange::Council(seats) => self.council = seats,
             MapChange::Shard(id, info) => drop(self.shards.insert(id, info)),
             MapChange::Trio(id, info) => drop(self.trios.insert(id, info)),
-            MapChange::ExpirySettled(number) => self.expiry_settled = number,
+            MapChange::ExpirySettled(number) => {
+                // In a map that is read from its rows, the session of the latest expiry may have been forgotten.
+                self.expiry = self.expiry.max(number);
+                self.expiry_settled = number;
+            }
             MapChange::RebuildCap(cap) => self.rebuild_cap = cap,
             MapChange::Level(level) => self.level = level,
             MapChange::Life(life) => self.life = life,
@@ -333,7 +342,10 @@ impl ClusterMap {
     }
 
     pub fn has_expired(&self, session: SessionId) -> bool {
-        self.sessions.get(&session.node).is_some_and(|s| session.incarnation <= s.expired_through)
+        match self.sessions.get(&session.node) {
+            Some(info) => session.incarnation <= info.expired_through,
+            None => self.has_forgotten(session.node),
+        }
     }
 }
 
@@ -370,6 +382,10 @@ impl MapUpdate {
 }
 
 impl News {
+    pub fn may_forget(&self) -> bool {
+        self.base.is_some() || self.changes.iter().any(|it| matches!(it, MapChange::Forget(_)))
+    }
+
     /// The nodes that it describes.
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
         let changed = self.changes.iter().filter_map(|change| match change {

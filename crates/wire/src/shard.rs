@@ -225,7 +225,7 @@ call!(202, Shard, Condemn => Result<Vec<ChunkId>, Refusal>);
 pub struct ListNamed {
     pub shard: ShardId,
     pub trios: Vec<TrioId>,
-    /// The store is a member of each in this version of the map.
+    /// The store is a member of each in this [version of the map](crate::map::ClusterMap::placement_version).
     pub map_version: u64,
     pub after: Option<ChunkId>,
 }

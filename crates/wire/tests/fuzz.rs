@@ -7,7 +7,7 @@ use baton_wire::{
     council, encode,
     fs::ChunkRef,
     map::{ClusterMap, MapChange, MapUpdate},
-    recovery, restore, shard, snapshot, store, token,
+    recovery, restore, shard, snapshot, store, token, transient,
 };
 
 #[test]
@@ -16,6 +16,7 @@ fn fuzz_messages() {
         calls!(bytes => activity::GetActivity, admin::GetStatus, admin::GetMap, admin::SetStanding,
             admin::Evict, admin::Invite, admin::InviteLimited, admin::SetRebuildCap, admin::WriteOff);
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
+        calls!(bytes => transient::Admit);
         values!(bytes => council::OnProbation);
         calls!(bytes => council::DeclareLevel, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);

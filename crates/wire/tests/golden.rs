@@ -3,6 +3,7 @@
 use baton_golden::{calls, check_messages, types};
 use baton_wire::{
     activity, admin, audit, council, map, recovery, restore, shard, snapshot, store, token,
+    transient,
 };
 
 #[test]
@@ -18,6 +19,7 @@ fn golden_public_messages() {
         admin::WriteOff,
         admin::Invite,
         admin::InviteLimited,
+        transient::Admit,
         admin::WriteOffDisks,
         admin::GetAwaited,
         admin::CarryOn,

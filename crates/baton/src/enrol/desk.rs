@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_host::{Either, Host, Signal, race};
-use baton_os::{Credentials, Identity, Rights};
+use baton_os::{Credentials, Identity, Listener, Machine, Rights};
 use baton_rpc::Rpc;
 use baton_wire::{
     NodeId, Role,
@@ -25,6 +25,8 @@ const SEEDS_MAX: usize = 10;
 const LINGER: Duration = Duration::from_millis(500);
 /// Well within the time for which an applicant waits for a reply.
 const COUNCIL_PATIENCE: Duration = Duration::from_secs(1);
+
+pub type Seeds = BTreeMap<u32, Endpoint>;
 
 pub enum Purpose {
     Found,
@@ -57,13 +59,7 @@ impl Desk {
     /// Listens on the port after the node's, until every place is taken or the token expires.
     pub fn serve(&self, node: &Endpoint, token: &Token, lifetime: Duration) -> Result<()> {
         let port = node.port().checked_add(1).context("the node's port must be below 65535")?;
-        let endpoint = Endpoint::try_from(format!("{}:{port}", node.host()));
-        let endpoint = endpoint.map_err(anyhow::Error::msg)?;
-        baton_os::raise_file_limit();
-        let machine = token.machine()?;
-        let listener = machine
-            .listen(listen_address(&endpoint))
-            .with_context(|| format!("cannot listen at {endpoint}"))?;
+        let (machine, listener, endpoint) = listen(node, port, token)?;
         let minutes = lifetime.as_secs() / 60;
         eprintln!("Run this on {} more machines within {minutes} minutes:\n", self.unconfirmed());
         println!("    baton join {endpoint}\n\nand give it this token:\n\n    {token}\n");
@@ -160,7 +156,19 @@ impl Desk {
     }
 }
 
-fn seeds_in(map: &ClusterMap) -> BTreeMap<u32, Endpoint> {
+/// Listens on a port of the node's machine, for those who have the token.
+pub fn listen(node: &Endpoint, port: u16, token: &Token) -> Result<(Machine, Listener, Endpoint)> {
+    let endpoint = Endpoint::try_from(format!("{}:{port}", node.host()));
+    let endpoint = endpoint.map_err(anyhow::Error::msg)?;
+    baton_os::raise_file_limit();
+    let machine = token.machine()?;
+    let listener = machine
+        .listen(listen_address(&endpoint))
+        .with_context(|| format!("cannot listen at {endpoint}"))?;
+    Ok((machine, listener, endpoint))
+}
+
+pub fn seeds_in(map: &ClusterMap) -> Seeds {
     let nodes = map.nodes.iter().filter(|(_, info)| info.stores && !info.silent);
     let staying = nodes.filter(|(_, info)| info.standing == Standing::Active);
     let seeds =

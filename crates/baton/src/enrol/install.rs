@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_council::Founder;
-use baton_os::{Credentials, DataDir};
+use baton_os::{Credentials, DataDir, Rights};
 
 use super::protocol::{Admission, Apply};
 use crate::{
@@ -59,6 +59,30 @@ impl Place {
         let config = self.config.display();
         ensure!(!self.config.exists(), "{config} exists, so this machine is already a node");
         Ok(())
+    }
+
+    pub fn has_transient_node(&self) -> bool {
+        let identity = Credentials::load(self.config_dir()).and_then(|it| it.identity());
+        identity.is_ok_and(|it| it.node.is_transient() && it.rights == Rights::Workstation)
+    }
+
+    /// A transient node that has stopped cannot start again, and has kept nothing but a cache.
+    pub fn clear_transient_node(&self) -> Result<()> {
+        if !self.has_transient_node() || !self.config.exists() {
+            return Ok(());
+        }
+        let clear = || -> Result<()> {
+            let data_dir = Config::load(&self.config)?.data_dir;
+            let _stopped = DataDir::lock(&data_dir).context("stop it first")?;
+            match fs::remove_dir_all(data_dir.join(baton_chunks::DISK_CACHE_DIR)) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+                _ => fs::remove_file(&self.config)?,
+            }
+            Ok(Credentials::remove_from(self.config_dir())?)
+        };
+        clear().with_context(|| {
+            format!("cannot replace the transient node of {}", self.config.display())
+        })
     }
 
     /// Checks that nothing would be overwritten, before any other machine comes to depend on this.
@@ -153,8 +177,9 @@ impl Place {
         };
         let config = self.config.display();
         let has_systemd = || sd_notify::booted().unwrap_or(false);
-        if self.config != Path::new(config::DEFAULT_PATH) || !has_systemd() || !systemctl("enable")
-        {
+        // A transient node must join afresh at each boot, so its service only has to exist.
+        let prepare = if self.has_transient_node() { "cat" } else { "enable" };
+        if self.config != Path::new(config::DEFAULT_PATH) || !has_systemd() || !systemctl(prepare) {
             eprintln!("Wrote {config}. Start the node with:\n\n    baton node --config {config}");
             return Ok(ExitCode::SUCCESS);
         }

@@ -3,7 +3,9 @@
 use std::{
     collections::BTreeMap,
     fmt,
-    io::{IsTerminal, stdin},
+    fs::OpenOptions,
+    io::{IsTerminal, Write, stdin},
+    os::unix::fs::OpenOptionsExt,
     path::Path,
     str::FromStr,
 };
@@ -19,7 +21,7 @@ use crate::typed::{self, Endpoint};
 /// The desk's number under the token's authority, which has nothing to do with the cluster's.
 pub const DESK: NodeId = NodeId(0);
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Token([u8; 32]);
 
 impl Token {
@@ -32,6 +34,24 @@ impl Token {
     pub fn read(path: &Path) -> Result<Self> {
         let read = || typed::read_text(path)?.parse().map_err(anyhow::Error::msg);
         read().with_context(|| format!("cannot take a token from {}", path.display()))
+    }
+
+    pub fn read_or_create(path: &Path) -> Result<Self> {
+        let create = || -> Result<()> {
+            let mut file =
+                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(format!("{}\n", Self::generate()?).as_bytes())?;
+            Ok(file.sync_all()?)
+        };
+        if !path.exists() {
+            create().with_context(|| format!("cannot write a token to {}", path.display()))?;
+        }
+        anyhow::ensure!(
+            path.is_file(),
+            "{} must be a plain file, since deleting it is what revokes the token",
+            path.display()
+        );
+        Self::read(path)
     }
 
     pub fn ask() -> Result<Self> {

@@ -38,22 +38,14 @@ impl Register {
     /// `own` are this machine's credentials, and `map` is the map of their cluster.
     pub fn open(config_dir: &Path, own: &Credentials, map: &ClusterMap) -> Result<Self> {
         let dir = config_dir.join(DIR);
-        let authority = Authority::load(&dir).context(
-            "this machine lacks the cluster's authority; run this where `baton init` ran, or \
-             restore that machine's authority directory here",
-        )?;
-        ensure!(
-            authority.is_that_of(own),
-            "{} is the authority of another cluster, so no node would accept its certificates; \
-             restore this cluster's from its backup",
-            dir.display()
-        );
+        let authority = load_authority(config_dir, own)?;
         let lock = Some(lock(&dir)?);
         let path = dir.join(NEXT_NODE);
         let recorded = fs::read_to_string(&path).ok().and_then(|text| text.trim().parse().ok());
         let recorded: u32 = recorded.with_context(|| format!("cannot read {}", path.display()))?;
         // A register restored from a backup is behind the map.
-        let next = map.nodes.keys().map(|node| node.0 + 1).fold(recorded, u32::max);
+        let listed = map.nodes.keys().filter(|node| !node.is_transient());
+        let next = listed.map(|node| node.0 + 1).fold(recorded, u32::max);
         Ok(Self { dir, authority, next, lock })
     }
 
@@ -78,6 +70,22 @@ impl Register {
     fn record(&self, next: u32) -> Result<()> {
         Ok(replace_file(&self.dir.join(NEXT_NODE), format!("{next}\n").as_bytes())?)
     }
+}
+
+/// `own` are this machine's credentials.
+pub fn load_authority(config_dir: &Path, own: &Credentials) -> Result<Authority> {
+    let dir = config_dir.join(DIR);
+    let authority = Authority::load(&dir).context(
+        "this machine lacks the cluster's authority; run this where `baton init` ran, or \
+             restore that machine's authority directory here",
+    )?;
+    ensure!(
+        authority.is_that_of(own),
+        "{} is the authority of another cluster, so no node would accept its certificates; \
+             restore this cluster's from its backup",
+        dir.display()
+    );
+    Ok(authority)
 }
 
 /// The directory has been private since it was made, so no other user can hold its lock.

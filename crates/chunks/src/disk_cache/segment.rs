@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::block_set::BlockSet;
 
-const DIR: &str = "cache";
+const DIR: &str = crate::DISK_CACHE_DIR;
 /// Release 0.2.0 gives its files the same names. It takes the start of this for a length that is too
 /// great, and so finds ours empty and deletes them. It would leave other names to fill its disk.
 const SUFFIX: &str = ".v1";

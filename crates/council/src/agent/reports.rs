@@ -185,7 +185,11 @@ impl Agent {
         if briefing.update.version() > self.version() {
             let news = briefing.update.news_since(self.version());
             introduce(self.host(), &news);
+            let may_forget = news.may_forget();
             self.history.borrow_mut().take(news);
+            if may_forget {
+                self.host().forget(self.history.borrow().map().forgotten());
+            }
             self.host().level().learn(self.history.borrow().map().level);
             self.link.observe(self.history.borrow().map());
             self.changed.notify();

@@ -6,7 +6,7 @@ use baton_host::{Either, Map, race};
 use baton_rpc::{Ration, Seed};
 use baton_wire::{
     Address, Call, Cast, Level, NodeId, Role,
-    council::{Join, Led, Nudge, Redirect, Relay, Renew, ResignCouncil},
+    council::{Join, Leave, Led, Nudge, Redirect, Relay, Renew, ResignCouncil},
     map::{ClusterMap, Standing},
     timing::{HOLD, RESIGN_DELAY_MAX},
 };
@@ -31,10 +31,11 @@ const HINT_AGE_MAX: Duration = Duration::from_secs(1);
 /// An honest mount has a few small requests in hand. Any more could queue in front of renewals.
 const RATION: Ration = Ration { requests: 32, bytes: 64 * 1024, largest: 16 * 1024 };
 /// The calls whose answers tell a node that it was removed. It may make no others.
-const FOR_THE_REMOVED: [u16; 7] = [
+const FOR_THE_REMOVED: [u16; 8] = [
     Nudge::METHOD,
     Join::METHOD,
     Renew::METHOD,
+    Leave::METHOD,
     CheckIn::METHOD,
     Disclaim::METHOD,
     Register::METHOD,
@@ -75,6 +76,7 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::set_standing);
         routes.add(&[Role::Admin], Leader::invite);
         routes.add(&[Role::Admin], Leader::invite_limited);
+        routes.add(&[Role::Admin], Leader::admit);
         routes.add(&[Role::Admin], Leader::evict);
         routes.add(&[Role::Admin], Leader::write_off);
         routes.add(&[Role::Admin], Leader::write_off_disks);
@@ -106,6 +108,7 @@ impl Agent {
     pub(super) fn has_removed(&self, node: NodeId) -> bool {
         let history = self.history.borrow();
         history.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed)
+            || history.map().has_forgotten(node)
     }
 
     fn is_within_limits(&self, from: Address, method: u16) -> bool {

@@ -36,6 +36,10 @@ impl CrashLoops {
         self.0.entry(session.node).or_default().latest = Some((session, now));
     }
 
+    pub fn forget(&mut self, is_gone: impl Fn(NodeId) -> bool) {
+        self.0.retain(|node, _| !is_gone(*node));
+    }
+
     pub fn note_missed_recall(&mut self, node: NodeId) {
         self.0.entry(node).and_modify(|record| record.has_held_up = true);
     }

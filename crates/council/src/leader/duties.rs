@@ -33,7 +33,7 @@ const PLAN_EVERY: Duration = Duration::from_secs(1);
 const LOG_STAMPS_EVERY: Duration = Duration::from_secs(2);
 /// Someone who has been silent for this long may have died.
 const MISSED_AFTER: Duration = Duration::from_millis(1200);
-/// Balancing waits until nobody has been missed for this long.
+/// Balancing waits until no node that stores has been missed for this long.
 const CALM_AFTER: Duration = Duration::from_secs(5);
 /// Calls that have waited for a window are given this long for their remaining steps.
 const LULL_AFTER: Duration = Duration::from_secs(1);
@@ -79,6 +79,7 @@ impl Leader {
             self.steer_council().boxed_local(),
             self.follow_plan().boxed_local(),
             self.follow_schedule().boxed_local(),
+            self.forget_the_departed().boxed_local(),
         ])
         .await;
     }
@@ -111,8 +112,8 @@ impl Leader {
             self.revocations.borrow_mut().forget_old(now);
             self.usage.set(roster.usage(state.map()));
             let is_missed = |&node| (MISSED_AFTER..LEASE).contains(&roster.silence(node));
-            let is_calm =
-                leases.longest_silence() < MISSED_AFTER && !state.map().nodes.keys().any(is_missed);
+            let is_calm = leases.longest_silence_of_a_store(state.map()) < MISSED_AFTER
+                && !state.map().nodes.keys().any(is_missed);
             self.calm_for.set(if is_calm {
                 self.calm_for.get() + listened
             } else {

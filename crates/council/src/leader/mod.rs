@@ -12,6 +12,7 @@ mod recovery;
 mod sessions;
 mod snapshots;
 mod status;
+mod transients;
 
 use std::{
     cell::{Cell, RefCell},
@@ -22,7 +23,7 @@ use std::{
 use baton_consensus::{Group, NotLeader};
 use baton_host::{Host, Signal, Time};
 use baton_rpc::Rpc;
-use baton_wire::{NodeId, admin::Denied, council::Usage};
+use baton_wire::{NodeId, admin::Denied, council::Usage, transient};
 use crash_loops::CrashLoops;
 use futures::{
     FutureExt,
@@ -126,6 +127,10 @@ impl Leader {
     }
 
     async fn log(&self, command: Command) -> Answer<Result<(), Denied>> {
+        // An entry of an earlier level would write the counters without the turnover.
+        if self.council.state().map().turnover > 0 {
+            self.host().level().learn(transient::LEVEL);
+        }
         self.group.propose(self.term, &command).await
     }
 

@@ -10,6 +10,7 @@ use baton_wire::{
         Announce, FindStraggler, Join, Joined, Leave, Renew, RenewWithWindow, Renewal, Revoke,
         Straggler,
     },
+    map::Standing,
     timing::LEASE,
 };
 
@@ -132,7 +133,13 @@ impl Leader {
         if is_purged {
             self.leases.borrow_mut().hear(session, u64::MAX);
         }
-        self.commit(Command::Expire(vec![session])).await
+        let is_transient =
+            self.council.state().map().nodes.get(&node).is_some_and(|info| info.is_transient);
+        self.commit(match is_transient {
+            true => Command::SetStanding(node, Standing::Removed),
+            false => Command::Expire(vec![session]),
+        })
+        .await
     }
 
     pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<Option<u64>> {

@@ -7,7 +7,7 @@ use std::{
 
 use baton_consensus::Table;
 use baton_wire::{
-    DecodeError, Level, NodeId, ProjectId, ReplicaId, SessionId, ShardId, TrioId,
+    DecodeError, Level, NodeId, ProjectId, ReplicaId, SessionId, ShardId, Since, TrioId,
     map::{ClusterMap, MapChange, Seats},
 };
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,12 @@ pub struct State {
 
 #[derive(Serialize, Deserialize)]
 pub enum Row {
-    Counters { version: u64, last_serial: u32 },
+    Counters {
+        version: u64,
+        last_serial: u32,
+        #[serde(with = "Since::<7>")]
+        turnover: u64,
+    },
     Map(MapChange),
     Disk(NodeId, Stamp),
     Nonce(NodeId, u64),
@@ -47,7 +52,6 @@ pub enum Row {
 }
 
 impl Row {
-    /// The counters sort last, so that loading them undoes the counting of the other rows.
     fn key(&self) -> Vec<u8> {
         let (kind, number) = match self {
             Self::Map(MapChange::Node(NodeId(node), _)) => (b'n', *node),
@@ -65,8 +69,8 @@ impl Row {
             Self::Map(MapChange::Quota(ProjectId(project), _)) => (b'Q', *project),
             Self::Map(MapChange::Schedule(_)) => (b'P', 0),
             Self::Map(MapChange::Window(_)) => (b'W', 0),
-            // After the rows that it undoes.
-            Self::Map(MapChange::Forget(NodeId(node))) => (b'x', *node),
+            // Only the highest is kept.
+            Self::Map(MapChange::Forget(_)) => (b'x', 0),
             Self::Disk(NodeId(node), _) => (b'd', *node),
             Self::Nonce(NodeId(node), _) => (b'j', *node),
             Self::RevokedAt(NodeId(node), _) => (b'r', *node),
@@ -100,17 +104,23 @@ impl Default for State {
 
 impl State {
     pub fn load(table: &Table) -> Result<Self, DecodeError> {
-        let mut state = Self::default();
+        let (mut state, mut map) = (Self::default(), ClusterMap::default());
         for (_, value) in table.range(b"", &[u8::MAX], usize::MAX) {
-            state.take(Level::decode(&value)?);
+            match Level::decode(&value)? {
+                // The history would encode it at the map's level, whose row may be yet to come.
+                Row::Map(change) => map.apply(change),
+                row => state.take(row),
+            }
         }
+        (map.version, map.turnover) = (state.map().version, state.map().turnover);
+        state.history = History::new(map, HISTORY_DEPTH);
         Ok(state)
     }
 
     fn take(&mut self, row: Row) {
         match row {
-            Row::Counters { version, last_serial } => {
-                let map = ClusterMap { version, ..self.map().clone() };
+            Row::Counters { version, last_serial, turnover } => {
+                let map = ClusterMap { version, turnover, ..self.map().clone() };
                 self.history = History::new(map, HISTORY_DEPTH);
                 self.last_serial = last_serial;
             }
@@ -219,6 +229,23 @@ impl<'a> Writer<'a> {
         }
     }
 
+    /// Drops all that is kept of a mount, and raises the floor that stands for it.
+    pub fn erase(&mut self, node: NodeId) {
+        let rows = [
+            Row::Map(MapChange::Node(node, Default::default())),
+            Row::Map(MapChange::Session(node, Default::default())),
+            Row::Nonce(node, 0),
+            Row::RevokedAt(node, 0),
+        ];
+        rows.iter().for_each(|row| self.table.delete(&row.key()));
+        self.state.nonces.remove(&node);
+        self.state.revoked_at.remove(&node);
+        match Some(node) > self.map().forgotten_through {
+            true => self.change(MapChange::Forget(node)),
+            false => self.state.history.apply(MapChange::Forget(node)),
+        }
+    }
+
     pub fn set_disk(&mut self, node: NodeId, stamp: Stamp) {
         self.write(Row::Disk(node, stamp));
     }
@@ -243,8 +270,8 @@ impl<'a> Writer<'a> {
         self.write(Row::WrittenOff(trio));
     }
 
-    pub fn set_counters(&mut self, version: u64, last_serial: u32) {
-        self.write(Row::Counters { version, last_serial });
+    pub fn set_counters(&mut self, version: u64, last_serial: u32, turnover: u64) {
+        self.write(Row::Counters { version, last_serial, turnover });
     }
 
     /// The replica must go into the map within the same command.
@@ -254,9 +281,9 @@ impl<'a> Writer<'a> {
     }
 
     pub fn finish(self) {
-        let version = self.map().version;
+        let ClusterMap { version, turnover, .. } = *self.map();
         if version != self.version_before {
-            let row = Row::Counters { version, last_serial: self.last_serial };
+            let row = Row::Counters { version, last_serial: self.last_serial, turnover };
             self.table.put(&row.key(), self.table.level().encode(&row));
         }
     }

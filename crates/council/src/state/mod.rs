@@ -12,6 +12,7 @@ mod sessions;
 mod snapshots;
 #[cfg(test)]
 mod tests;
+mod transients;
 
 use std::cell::{Ref, RefCell};
 
@@ -79,6 +80,14 @@ pub enum Command {
     SetSchedule(Schedule),
     /// As `Invite`, from level 7.
     InviteLimited(NodeId, String, Limits),
+    /// Lists a transient mount under the next number, unless one is listed with this nonce.
+    Admit {
+        endpoint: String,
+        limits: Limits,
+        nonce: u64,
+    },
+    /// Drops those of these transient mounts that have no session, and whose last expiry has settled.
+    Forget(Vec<NodeId>),
 }
 
 /// One decision of the planner.
@@ -181,6 +190,8 @@ impl Writer<'_> {
             Command::SetStanding(node, standing) => return self.set_standing(node, standing),
             Command::Invite(node, endpoint) => self.invite(node, endpoint, Limits::default()),
             Command::InviteLimited(node, endpoint, limits) => self.invite(node, endpoint, limits),
+            Command::Admit { endpoint, limits, nonce } => self.admit(endpoint, limits, nonce),
+            Command::Forget(nodes) => nodes.into_iter().for_each(|node| self.forget(node)),
             Command::Join(node, join) => self.join(node, join),
             Command::Expire(sessions) => sessions.into_iter().for_each(|each| self.expire(each)),
             Command::SettleExpiry(number) => self.settle_expiry(number),

@@ -213,7 +213,7 @@ impl Writer<'_> {
     }
 
     pub(super) fn invite(&mut self, node: NodeId, endpoint: String, limits: Limits) {
-        if !self.map().nodes.contains_key(&node) {
+        if !self.map().nodes.contains_key(&node) && !self.map().has_forgotten(node) {
             self.set_node(node, NodeInfo { endpoint, limits, ..NodeInfo::default() });
         }
     }

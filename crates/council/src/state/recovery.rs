@@ -244,7 +244,7 @@ impl Writer<'_> {
         let Charter { life, estate: Estate { map, disks, written_off }, horizon, lost, seats } =
             charter;
         let last_serial = seats.iter().map(|it| it.serial).fold(0, u32::max);
-        self.set_counters(map.version.saturating_add(leap.into()), last_serial);
+        self.set_counters(map.version.saturating_add(leap.into()), last_serial, map.turnover);
         settings(&map).for_each(|change| self.change(change));
         self.change(MapChange::Life(life));
         if horizon.version > map.version {
@@ -262,6 +262,7 @@ impl Writer<'_> {
             let ended = SessionInfo { incarnation, expired_through: incarnation, expiry, ..old };
             self.change(MapChange::Session(node, ended));
         }
+        self.skip_transient_numbers(leap);
         self.inherit_shards(&map, horizon, leap);
         self.inherit_trios(&map, horizon, leap, &seats);
 

@@ -12,7 +12,9 @@ impl State {
     /// The answer to a request to join, unless it is yet to be logged.
     pub fn answer_join(&self, node: NodeId, join: &Arrival) -> Option<Joined> {
         let incarnation = self.session_info(node).incarnation;
-        if self.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed) {
+        if self.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed)
+            || self.map().has_forgotten(node)
+        {
             Some(Joined::Removed)
         } else if let Some(format) = self.outdates(join.level) {
             Some(Joined::Outdated(format))

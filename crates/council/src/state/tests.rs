@@ -71,3 +71,48 @@ fn the_map_reads_back_from_its_rows_after_changes_that_remove_things() {
     }
     assert_eq!((state.map().expiry, state.map().snapshots.len()), (1 << 40, 1));
 }
+
+#[test]
+fn a_day_of_transient_mounts_leaves_no_row_and_uses_no_placement_version() {
+    const AT_ONCE: u32 = 3;
+    let (council, table) = (Council::default(), Table::in_memory());
+    let apply = |command| council.apply(&table, 0, command).unwrap();
+    let number = |second| NodeId(baton_wire::transient::NUMBERS.start.0 + second);
+    let size = || {
+        let (state, rows) = (council.state(), table.range(b"", &[u8::MAX], usize::MAX).len());
+        assert_eq!(State::load(&table).unwrap().map(), state.map());
+        (rows, state.nonces.len(), state.revoked_at.len(), state.map().placement_version())
+    };
+    apply(Command::RaiseLevel(Level::NEWEST));
+    let mut early = None;
+    for second in 0..86_400 {
+        let admit = Command::Admit {
+            endpoint: String::new(),
+            limits: Limits::default(),
+            nonce: u64::MAX - u64::from(second),
+        };
+        [admit.clone(), admit].into_iter().for_each(apply);
+        apply(Command::Join(number(second), arrival(0, Level::NEWEST)));
+        // The first stays throughout.
+        if second > AT_ONCE {
+            let session = SessionId { node: number(second - AT_ONCE), incarnation: 1 };
+            let settle = Command::SettleExpiry((second - AT_ONCE).into());
+            for command in [Command::Revoke(session), Command::Expire(vec![session]), settle] {
+                assert!(!council.state().map().has_forgotten(session.node));
+                apply(command);
+                apply(Command::Forget(vec![session.node]));
+            }
+        }
+        early = early.or_else(|| (second == 10).then(size));
+    }
+    assert_eq!(Some(size()), early);
+
+    apply(Command::Invite(number(1), String::new()));
+    apply(Command::Join(number(1), arrival(0, Level::NEWEST)));
+    let state = council.state();
+    assert!(matches!(
+        state.answer_join(number(1), &arrival(0, Level::NEWEST)),
+        Some(Joined::Removed)
+    ));
+    assert!(state.is_live(SessionId { node: number(0), incarnation: 1 }));
+}

@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_host::NetEvent;
-use baton_wire::{Address, Life, NodeId, Role};
+use baton_wire::{Address, Life, NodeId, Role, transient::Forgotten};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::tls::Tls;
@@ -46,6 +46,7 @@ pub(crate) struct Exchange {
     pub(super) source: Option<IpAddr>,
     endpoints: RwLock<HashMap<NodeId, String>>,
     banished: RwLock<HashSet<NodeId>>,
+    forgotten: RwLock<Forgotten>,
     inboxes: [RwLock<Option<mpsc::Sender<Arrival>>>; ROLES.len()],
     traffic: [Traffic; ROLES.len()],
 }
@@ -56,8 +57,8 @@ impl Exchange {
         source: Option<IpAddr>,
     ) -> Result<Self, CertificateError> {
         let (identity, tls) = (credentials.identity()?, Tls::new(credentials)?);
-        let (life, endpoints, banished, inboxes, traffic) = Default::default();
-        Ok(Self { identity, life, tls, source, endpoints, banished, inboxes, traffic })
+        let (life, endpoints, banished, forgotten, inboxes, traffic) = Default::default();
+        Ok(Self { identity, life, tls, source, endpoints, banished, forgotten, inboxes, traffic })
     }
 
     pub(crate) fn traffic(&self, role: Role) -> &Traffic {
@@ -81,6 +82,25 @@ impl Exchange {
 
     pub(super) fn is_banished(&self, node: NodeId) -> bool {
         self.banished.read().unwrap_or_else(PoisonError::into_inner).contains(&node)
+            || self.has_forgotten(node)
+    }
+
+    /// Each role says this as its own map shows it, so the word may be old.
+    pub(super) fn forget(&self, forgotten: Forgotten) {
+        {
+            let mut latest = self.forgotten.write().unwrap_or_else(PoisonError::into_inner);
+            if forgotten.map_version > latest.map_version {
+                latest.clone_from(&forgotten);
+            }
+        }
+        let is_kept = |node: &NodeId| !forgotten.includes(*node);
+        self.banished.write().unwrap_or_else(PoisonError::into_inner).retain(is_kept);
+        self.endpoints.write().unwrap_or_else(PoisonError::into_inner).retain(|it, _| is_kept(it));
+    }
+
+    pub(super) fn has_forgotten(&self, node: NodeId) -> bool {
+        node.is_transient()
+            && self.forgotten.read().unwrap_or_else(PoisonError::into_inner).includes(node)
     }
 
     /// A removed node has to be able to learn that it was removed, but not to give commands.

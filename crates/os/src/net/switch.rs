@@ -9,7 +9,7 @@ use std::{
 };
 
 use baton_host::{Either, Map, NetEvent, PACKET_MAX, Packet, Set, Time, race};
-use baton_wire::{Address, NodeId, Role};
+use baton_wire::{Address, NodeId, Role, transient::Forgotten};
 use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
 
 use super::{
@@ -96,6 +96,12 @@ impl Switch {
     pub(crate) fn banish(&self, node: NodeId) {
         self.exchange.banish(node);
         self.banished.borrow_mut().insert(node);
+    }
+
+    pub(crate) fn forget(&self, forgotten: Forgotten) {
+        self.banished.borrow_mut().retain(|node| !forgotten.includes(*node));
+        self.redial_at.borrow_mut().retain(|peer, _| !forgotten.includes(peer.node));
+        self.exchange.forget(forgotten);
     }
 
     pub(crate) fn set_receiver(&self, receiver: Box<dyn Fn(NetEvent)>) {
@@ -226,7 +232,8 @@ impl Switch {
     }
 
     pub(super) fn received(&self, link: &Rc<Link>, packet: Packet) {
-        if self.banished.borrow().contains(&link.holder)
+        if (self.banished.borrow().contains(&link.holder)
+            || self.exchange.has_forgotten(link.holder))
             && !Exchange::takes_the_banished(link.peer.role, self.address.role)
         {
             return;

@@ -70,7 +70,8 @@ impl Leader {
         self.spawn(self.clone().hand_over());
     }
 
-    /// Logs each expiry as soon as the map shows it, and again when it has settled. Snapshots ride along.
+    /// Logs each expiry as soon as the map shows it, and again when it has settled. Snapshots ride
+    /// along, and so do the nodes that have been forgotten since the last.
     pub(super) async fn follow_expiries(self: Rc<Self>) -> Result<(), Refusal> {
         loop {
             let changed = self.map.changed().wait();
@@ -80,6 +81,8 @@ impl Leader {
             };
             self.propose(command).await?;
             self.tokens.borrow_mut().drop_sessions(|session| self.records().is_released(session));
+            self.acquaintances.borrow_mut().forget(&self.map.get());
+            self.routes.forget();
             self.fenced.notify();
             self.recalls.voided.notify();
             self.recalls.progress.notify();
@@ -99,7 +102,13 @@ impl Leader {
                 session: SessionId { node, incarnation: info.expired_through },
                 number: info.expiry,
             });
-            return Some(Command::fence(map.expiry, sessions.collect(), snapshots));
+            return Some(Command::Fence {
+                through: map.expiry,
+                sessions: sessions.collect(),
+                snapshots,
+                forgotten_through: map.forgotten_through,
+                outstayers: records.outstayers_in(&map),
+            });
         }
         let through = map.expiry_settled.min(logged.fenced);
         (through > logged.released).then_some(Command::Settle { through })

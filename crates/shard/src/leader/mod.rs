@@ -333,14 +333,19 @@ impl Leader {
 
     /// Waits until the map shows that the council has given this session out. Only such a session
     /// can ever expire, so whatever another was granted could never be taken back.
-    async fn know_session(&self, SessionId { node, incarnation }: SessionId) {
+    async fn know_session(
+        &self,
+        SessionId { node, incarnation }: SessionId,
+    ) -> Result<(), Refusal> {
         let latest = || self.map.get().sessions.get(&node).map(|info| info.incarnation);
-        self.map.changed().until(|| latest() >= Some(incarnation)).await;
+        let is_forgotten = || self.map.get().has_forgotten(node);
+        self.map.changed().until(|| latest() >= Some(incarnation) || is_forgotten()).await;
+        if is_forgotten() { Err(Refusal::Fenced) } else { Ok(()) }
     }
 
     /// What every request from a mount goes through first.
     async fn admit(&self, header: &Header) -> Result<(), Refusal> {
-        self.know_session(header.session).await;
+        self.know_session(header.session).await?;
         self.know_expiry(header.expiry).await;
         self.check_session(header.session)?;
         if self.tokens.borrow_mut().hear(header) {

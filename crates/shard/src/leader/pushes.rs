@@ -17,6 +17,7 @@ use baton_host::{Time, race};
 use baton_wire::{
     Ino, NodeId, SessionId,
     fs::{Attr, Kind},
+    map::ClusterMap,
     shard::{Detail, Refusal},
     timing::PUSH_LIMIT,
     token::{Lasting, Push},
@@ -87,6 +88,10 @@ struct Notice {
 }
 
 impl Acquaintances {
+    pub fn forget(&mut self, map: &ClusterMap) {
+        self.mute.retain(|node| !map.has_forgotten(*node));
+    }
+
     fn meetings(&self, kind: Kind) -> &Meetings {
         if kind == Kind::Dir { &self.dirs } else { &self.others }
     }

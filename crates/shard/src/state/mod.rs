@@ -13,6 +13,7 @@ mod cuts;
 pub mod draft;
 pub mod extents;
 pub mod fixes;
+mod forgetting;
 pub mod inode;
 pub mod intents;
 pub mod locks;
@@ -74,9 +75,11 @@ pub enum Command {
         /// The numbers of all the snapshots in the map that has reached `through`, in order.
         #[serde(with = "Since::<6>")]
         snapshots: Vec<u64>,
-        /// Reserved for the map's floor under forgotten nodes.
+        /// That map's floor under forgotten nodes.
         #[serde(with = "Since::<6>")]
         forgotten_through: Option<NodeId>,
+        #[serde(with = "Since::<7>")]
+        outstayers: forgetting::Outstayers,
     },
     /// Passes on the tokens and locks of the sessions that expired up to the number `through`.
     Settle { through: u64 },
@@ -120,9 +123,16 @@ pub enum Command {
     ReapSome { orphans: Vec<(u64, Ino)> },
 }
 
+#[cfg(test)]
 impl Command {
     pub fn fence(through: u64, sessions: Vec<Expired>, snapshots: Vec<u64>) -> Self {
-        Self::Fence { through, sessions, snapshots, forgotten_through: None }
+        Self::Fence {
+            through,
+            sessions,
+            snapshots,
+            forgotten_through: None,
+            outstayers: Default::default(),
+        }
     }
 }
 
@@ -155,9 +165,12 @@ impl Machine for ShardMachine {
                 return intents::finish(draft, txn, commit, expiry);
             }
             Command::Forget { txns } => intents::forget(draft.records, &txns),
-            Command::Fence { through, sessions, snapshots, .. } => {
+            Command::Fence { through, sessions, snapshots, forgotten_through, outstayers } => {
                 snapshots::follow(draft.records, &snapshots, through);
                 sessions::fence(&draft, through, &sessions);
+                if let Some(floor) = forgotten_through {
+                    forgetting::forget(&mut draft, floor, &outstayers);
+                }
             }
             Command::Settle { through } => sessions::settle(&mut draft, through),
             Command::Seize { token } => content::seize(&mut draft, token),

@@ -69,6 +69,10 @@ pub enum Space {
     Pin = 24,
     /// Snapshot: it has been dropped, and pruning has reached this key.
     Dropped = 25,
+    /// The number up to which transient nodes have been forgotten.
+    Forgotten = 30,
+    /// Node: it has not been forgotten, although its number is no higher than that.
+    Outstayer = 31,
 }
 
 const NUMBERS_MAX: usize = 5;

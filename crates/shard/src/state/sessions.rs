@@ -59,11 +59,13 @@ impl Records<'_> {
     }
 
     pub fn is_fenced(self, session: SessionId) -> bool {
-        !cfg!(sabotage = "fence") && session.incarnation <= self.fence(session.node).fenced
+        !cfg!(sabotage = "fence")
+            && (session.incarnation <= self.fence(session.node).fenced
+                || self.has_forgotten(session.node))
     }
 
     pub fn is_released(self, session: SessionId) -> bool {
-        session.incarnation <= self.fence(session.node).released
+        session.incarnation <= self.fence(session.node).released || self.has_forgotten(session.node)
     }
 
     /// The index at which the node's latest expiry was logged.

@@ -34,6 +34,7 @@ mod succession;
 mod syncs;
 mod times;
 mod tokens;
+mod transients;
 mod trust;
 mod waits;
 mod walks;

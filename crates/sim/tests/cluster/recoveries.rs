@@ -200,6 +200,26 @@ fn recovery_from_three_destroyed_council_disks_costs_no_file_whose_chunks_surviv
 }
 
 #[test]
+fn a_refounded_council_gives_no_transient_number_out_again() {
+    let cluster = Cluster::new(0, 8);
+    cluster.world.block_on(async {
+        let [gone, stayer] = [cluster.admit().await, cluster.admit().await];
+        cluster.world.sleep(SECOND).await;
+        cluster.mount(gone).stop().await;
+        cluster.world.sleep(5 * SECOND).await;
+        let lost = three_seats(&cluster.map().await);
+        destroy(&cluster, &lost);
+        recover(&cluster, &lost).await;
+        let (map, unlogged) = (cluster.map().await, NodeId(stayer.0 + 1));
+        assert!(map.has_forgotten(gone) && map.has_forgotten(unlogged));
+        for node in [stayer, cluster.admit().await] {
+            cluster.mount(node).make(ROOT, &name(&node.to_string()), Kind::File, 0).await.unwrap();
+        }
+    });
+    cluster.world.shutdown();
+}
+
+#[test]
 fn recovery_needs_no_council_disk_while_some_node_still_has_the_map() {
     tell(0, 12, async |cluster| {
         let (lost, expected) = prepare(cluster, |map| nodes_of(&map.council)).await;

@@ -2,7 +2,7 @@
 
 use baton_sim::{
     ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan, TURMOILS,
-    UPGRADES, UPHEAVALS, run,
+    TURNOVERS, UPGRADES, UPHEAVALS, run,
 };
 use baton_testkit::seed;
 
@@ -72,6 +72,11 @@ fn some_upgrades_pass() {
 #[test]
 fn some_changes_of_release_pass() {
     pass(NEW_RELEASES.take(24));
+}
+
+#[test]
+fn some_turnovers_of_transient_mounts_pass() {
+    pass(TURNOVERS.take(12));
 }
 
 #[test]
