@@ -7,16 +7,20 @@
 //!
 //! Neither a commit nor a write-back may wait for a refresh: that can wait for a read, and so for both.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    rc::{Rc, Weak},
+    time::Duration,
+};
 
 use baton_wire::{
-    Ino, ShardId,
+    Errno, Ino, ShardId,
     fs::Attr,
     shard::{Answer, Change, Query},
     timing::WINDOW,
     token::{Purge, Refresh, Refreshed, Token},
 };
-use futures::{StreamExt, channel::oneshot, stream};
+use futures::{StreamExt, TryStreamExt, channel::oneshot, stream};
 
 use crate::{Client, Result, files::File, recall::ANSWER_WITHIN};
 
@@ -33,6 +37,7 @@ const WATCH_BATCH: usize = 4096;
 /// How many files of a batch are refreshed at once. Thousands would keep the mount too busy to finish
 /// any in time, and each would then be tried again.
 pub const REFRESHES_MAX: usize = 8;
+const SETTLEMENTS_MAX: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Versions are those of the file's content.
@@ -40,6 +45,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(crate) struct Freshness {
     /// A change of ours that other mounts may have yet to show.
     pub(crate) unsettled: Option<u64>,
+    /// [`Client::settle_all`] has failed for it, and goes on trying.
+    is_stuck: bool,
     /// What the leader has asked our kernel to show, and what it does.
     wanted: u64,
     shown: u64,
@@ -289,6 +296,41 @@ impl Client {
             }
         });
         self.settle(file).await
+    }
+
+    pub fn is_unsettled(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| file.freshness.get().unsettled.is_some())
+    }
+
+    /// Settles what has been committed of every file. Once it has given up on one, it fails at once until
+    /// that is settled or closed.
+    pub async fn settle_all(&self) -> Result<()> {
+        let (files, mut inos) = (self.0.files.borrow().all(), Vec::new());
+        for file in files {
+            match file.freshness.get() {
+                Freshness { unsettled: None, .. } => {}
+                Freshness { is_stuck: true, .. } => return Err(Errno::IO),
+                _ => inos.push(file.ino),
+            }
+        }
+        let settle = async |ino| {
+            let Some(file) = self.file_if_open(ino) else { return Ok(()) };
+            self.settle(&file).await.inspect_err(|_| {
+                file.with_freshness(|it| it.is_stuck = true);
+                self.spawn(|client| client.settle_stuck(Rc::downgrade(&file)));
+            })
+        };
+        stream::iter(inos).map(settle).buffer_unordered(SETTLEMENTS_MAX).try_collect().await
+    }
+
+    async fn settle_stuck(self, file: Weak<File>) {
+        loop {
+            self.0.host.sleep(RETRY_PAUSE).await;
+            let Some(file) = file.upgrade() else { return };
+            if self.settle(&file).await.is_ok() {
+                return file.with_freshness(|it| it.is_stuck = false);
+            }
+        }
     }
 
     /// Waits until the file's writes are committed. A loss is left for its `fsync` or `close` to report.

@@ -8,6 +8,9 @@
 //! is closed after a while, and lifted when all that was buffered by then has been committed. If any
 //! write has been lost, the commits make no progress, or the mount ends, the write-back fails, and the
 //! kernel has `syncfs` report that.
+//!
+//! Like `fsync`, it also waits for the changes to be settled, which breaks other nodes' read leases. So a change that
+//! has been committed needs a barrier too, if another mount may have its file open.
 
 pub mod holder;
 mod limits;
@@ -22,7 +25,7 @@ use std::{
 
 use baton_client::Client;
 use baton_host::{Signal, Time};
-use baton_wire::Errno;
+use baton_wire::{Errno, Ino};
 use zerocopy::IntoBytes;
 
 use self::{holder::Holder, limits::Limits};
@@ -58,6 +61,8 @@ pub struct Barriers {
     limits: Limits,
     /// A write has needed the latest barrier.
     was_needed: Cell<bool>,
+    /// So has the latest change that was committed at once.
+    was_needed_to_settle: Cell<bool>,
     last_number: Cell<u64>,
     open: RefCell<Option<Barrier>>,
     closed: RefCell<Option<Barrier>>,
@@ -101,6 +106,7 @@ impl Barriers {
             holder,
             limits,
             was_needed: Cell::new(false),
+            was_needed_to_settle: Cell::new(false),
             last_number,
             open,
             closed,
@@ -121,9 +127,25 @@ impl Barriers {
         is_up
     }
 
+    /// The same for a change that has been committed. If false, that must be settled instead.
+    pub async fn cover_committed(self: &Rc<Self>, ino: Ino) -> bool {
+        let is_unsettled = self.can_work && self.client.is_unsettled(ino);
+        self.was_needed_to_settle.set(is_unsettled);
+        !is_unsettled || Box::pin(self.cover()).await
+    }
+
     /// Starts putting a barrier up for the writes that usually follow a create, while that is committed.
     pub fn anticipate(self: &Rc<Self>) {
-        if self.was_needed.get() && !self.caches.may_dirty_over(STRANDED_MAX) {
+        self.begin_if(self.was_needed.get());
+    }
+
+    /// The same for [`Self::cover_committed`], while the change is committed.
+    pub fn anticipate_commit(self: &Rc<Self>) {
+        self.begin_if(self.was_needed_to_settle.get());
+    }
+
+    fn begin_if(self: &Rc<Self>, is_likely_needed: bool) {
+        if is_likely_needed && !self.caches.may_dirty_over(STRANDED_MAX) {
             self.open.borrow_mut().get_or_insert_with(|| self.begin());
         }
     }
@@ -231,8 +253,11 @@ impl Barriers {
         self.changed.until(|| self.closed.borrow().is_none()).await;
         self.closed.swap(&self.open);
         let committed = loop {
-            let committed = self.client.await_commits().await;
-            // What is still buffered needs another barrier first, or a later `syncfs` would succeed.
+            let committed = match self.client.await_commits().await {
+                Ok(()) => self.client.settle_all().await,
+                failed => failed,
+            };
+            // What is still buffered or unsettled needs another barrier first, or a later `syncfs` would succeed.
             if committed.is_ok() || self.put_up().await {
                 break committed;
             }

@@ -115,9 +115,15 @@ fn writes_that_are_committed_at_once_wait_for_no_barrier() {
             ))
             .contains("hold-barriers")
     };
-    fs::write(cluster.mount(2).join("log"), "").unwrap();
-    cluster.sh("echo appended >>mnt/1/log; (flock 1; echo locked) 1<>mnt/1/log");
-    assert!(!has_holder());
+    // For a moment after an election or a close, the leader cannot rule out a lease on another node.
+    let mut rounds = 0..;
+    crate::within(Duration::from_secs(60), || {
+        let log = format!("log{}", rounds.next()?);
+        fs::write(cluster.mount(2).join(&log), "").unwrap();
+        cluster.dev("reload", &["1"]);
+        cluster.sh(&format!("echo appended >>mnt/1/{log}; (flock 1; echo locked) 1<>mnt/1/{log}"));
+        (!has_holder()).then_some(())
+    });
     fs::write(cluster.mount(1).join("new"), "buffered").unwrap();
     assert_eq!(has_holder(), !crate::common::is_linux_before([6, 16]));
 }
@@ -182,12 +188,33 @@ fn beside_a_large_mapping_with_no_memory_limit_writes_are_buffered_and_syncfs_sa
     assert_eq!(fs::metadata(cluster.mount(2).join("log")).unwrap().len(), size + 1);
 }
 
+/// For machines with no cgroup v1. Node 1 is shown one, with every thread in a group that has a memory limit.
+fn restart_with_mock_limit(cluster: &Cluster) {
+    cluster.sh(r#"cc -shared -fPIC -o limit.so -DTOP="\"$PWD\"" -x c - <<'END'
+            #include <fnmatch.h>
+            #include <sys/syscall.h>
+            #include <unistd.h>
+            int open64(const char *path, int flags, int mode) {
+                const int working_directory = -100;
+                if (!fnmatch("/proc/*/cgroup", path, 0)) path = TOP "/cgroup";
+                if (!fnmatch("/sys/fs/cgroup/memory/memory.stat", path, 0)) path = TOP "/memory.stat";
+                return syscall(SYS_openat, working_directory, path, flags, mode);
+            }
+END
+        printf '1:memory:/\n0::/\n' >cgroup
+        echo hierarchical_memory_limit 17179869184 >memory.stat
+        baton dev kill . 1; LD_PRELOAD=$PWD/limit.so baton dev restart . 1"#);
+}
+
 /// `syncfs` returns only once the flusher has been through all dirty files.
 #[test]
 fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping_under_a_memory_limit() {
     let cluster = Cluster::up();
-    let Some(job) = Cgroup::new("memory", &["memory.limit_in_bytes"], 16 << 30) else { return };
-    job.admit([std::process::id()]);
+    let job = Cgroup::try_new("memory", &["memory.limit_in_bytes"], 16 << 30);
+    match &job {
+        Some(job) => job.admit([std::process::id()]),
+        None => restart_with_mock_limit(&cluster),
+    }
     let daemon = cluster.pid(1);
     let mapping = LargeMapping::on(&cluster, 1);
     let log = File::create(cluster.mount(1).join("log")).unwrap();

@@ -30,15 +30,20 @@ impl Cgroup {
     /// `limits` are the limit's names in either version of the interface. Gives `None` where the
     /// machine does not lend that controller out, as many containers do not.
     pub fn new(controller: &str, limits: &[&str], value: u64) -> Option<Self> {
+        let group = Self::try_new(controller, limits, value);
+        if group.is_none() {
+            eprintln!("NOT TESTED: cannot set {limits:?}");
+        }
+        group
+    }
+
+    /// The same for a test that can do without.
+    pub fn try_new(controller: &str, limits: &[&str], value: u64) -> Option<Self> {
         static MADE: AtomicUsize = AtomicUsize::new(0);
         let name = format!("baton-test-{}-{}", std::process::id(), MADE.fetch_add(1, Relaxed));
         let group = Self(Path::new(&path_in(controller).or_else(|| path_in(""))?).join(name));
         let set = |limit| fs::write(group.0.join(limit), value.to_string()).is_ok();
-        if fs::create_dir(&group.0).is_err() || !limits.iter().any(set) {
-            eprintln!("NOT TESTED: cannot set {limits:?}");
-            return None;
-        }
-        Some(group)
+        (fs::create_dir(&group.0).is_ok() && limits.iter().any(set)).then_some(group)
     }
 
     /// Runs the program inside from its start, so that all its memory is counted there.

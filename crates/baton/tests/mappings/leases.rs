@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use rustix::fs::inotify;
+use rustix::fs::{FallocateFlags, fallocate, inotify};
 
 use crate::{
     Mapping,
@@ -77,6 +77,31 @@ fn each_kind_of_change_on_another_node_breaks_a_read_lease_before_it_returns() {
         change(&there);
         assert!(!has_lease(&file), "change {number}");
     }
+}
+
+#[test]
+fn each_kind_of_change_on_another_node_breaks_a_read_lease_before_its_syncfs_returns() {
+    let cluster = Cluster::up();
+    let write = |mut file: File, len| file.write_all(&vec![1; len]).map(|()| file).unwrap();
+    type Change<'a> = &'a dyn Fn(&Path) -> File;
+    let changes: [(&str, Change); 5] = [
+        ("buffered", &|path| write(writer(path), 100_000)),
+        ("patched", &|path| write(writer(path), 1)),
+        ("appended", &|path| write(File::options().append(true).open(path).unwrap(), 1)),
+        ("emptied", &|path| File::create(path).unwrap()),
+        ("lengthened", &|path| {
+            let file = writer(path);
+            fallocate(&file, FallocateFlags::empty(), 0, 100).map(|()| file).unwrap()
+        }),
+    ];
+    let outlasting = changes.into_iter().filter_map(|(name, change)| {
+        let [here, there] = make(&cluster, name);
+        let file = leased(&here);
+        let still_open = change(&there);
+        rustix::fs::syncfs(&still_open).unwrap();
+        has_lease(&file).then_some(name)
+    });
+    assert_eq!(Vec::from_iter(outlasting), [""; 0]);
 }
 
 #[test]

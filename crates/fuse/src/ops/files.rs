@@ -167,7 +167,7 @@ impl Filesystem {
             let drop_privileges = flags.unprivileged;
             let set = SetAttr { size: Some(0), drop_privileges, ..Default::default() };
             let (_, unsettled) = self.truncate(ino, set).await?;
-            if !flags.settles_at_close() {
+            if !flags.settles_at_close() || !self.barriers.cover_committed(ino).await {
                 unsettled.settle().await?;
             }
         }
@@ -436,6 +436,8 @@ impl Filesystem {
         if !asks_for_sync && !goes_through {
             // Then the bytes seldom wait for it in the buffer.
             self.barriers.cover().await;
+        } else if !asks_for_sync {
+            self.barriers.anticipate_commit();
         }
         let ends = self.lock_ends(ino);
         let unprivileged = args.io_flags & flag::WRITE_KILL_SUIDGID != 0;
@@ -463,7 +465,10 @@ impl Filesystem {
         let is_saved = goes_through && self.client.is_saved(handle);
         let is_synchronous = asks_for_sync
             || !self.will_be_flushed(request, args)
-            || !is_saved && !self.barriers.cover().await;
+            || !is_saved && !self.barriers.cover().await
+            || is_saved
+                && !(file.direct && will_settle())
+                && !self.barriers.cover_committed(ino).await;
         if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
             // Other nodes' refreshes may need the token.
             hold = None;
@@ -610,7 +615,8 @@ impl Filesystem {
         {
             self.caches.with_inode(ino, |inode| inode.hold_size(size, hold));
         }
-        let settled = match (file.flags.settles_at_close(), freeze) {
+        let may_wait = file.flags.settles_at_close() && self.barriers.cover_committed(ino).await;
+        let settled = match (may_wait, freeze) {
             (true, _) => Ok(()),
             (false, None) => self.client.sync_own(handle).await,
             (false, Some(freeze)) => {

@@ -116,6 +116,7 @@ impl Filesystem {
             flags.map(|flags| OpenFlags::new(flags as u32, 0))
         };
         flags.is_some_and(OpenFlags::settles_at_close)
+            && self.barriers.cover_committed(request.ino).await
     }
 
     /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.
