@@ -34,6 +34,12 @@ pub struct Config {
     pub mount: Option<PathBuf>,
     #[serde(default, deserialize_with = "typed::parsed")]
     pub mount_options: Restrictions,
+    /// With this, a user who does not own a directory or file passes its checks with no request. Without it, each
+    /// takes two. It is off because `fgetxattr` can then show an old list while the daemon and its supervisor are
+    /// both frozen or dead. No permission is ever checked against that list, so turn it on if no program acts on
+    /// a list that it has read. See journal/bug-k11-old-access-control-list.md.
+    #[serde(default)]
+    pub cache_acls: bool,
     pub snapshots: Option<PathBuf>,
     pub data_dir: PathBuf,
     #[serde(rename = "disk_cache_gib")]
@@ -102,6 +108,7 @@ impl Config {
             listen,
             mount,
             mount_options,
+            cache_acls: false,
             snapshots,
             data_dir,
             disk_cache,

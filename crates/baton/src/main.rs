@@ -108,6 +108,9 @@ enum Command {
     /// Started by a node, to make `syncfs` wait for its buffers
     #[command(hide = true, name = baton_fuse::HOLDER_COMMAND)]
     HoldBarriers,
+    /// Started by a node, so that the machine is not suspended while its kernel caches attributes
+    #[command(hide = true, name = baton_fuse::BRAKE_COMMAND)]
+    DelaySuspends,
 }
 
 fn main() -> ExitCode {
@@ -139,6 +142,7 @@ fn main() -> ExitCode {
         Command::Seal(settings) => node::seal(&settings),
         Command::Supervise => node::supervise(),
         Command::HoldBarriers => node::hold_barriers(),
+        Command::DelaySuspends => node::delay_suspends(),
     };
     result.unwrap_or_else(|error| {
         eprintln!("baton: {error:#}");

@@ -70,6 +70,9 @@ pub struct Args {
     /// lock then give EIO
     #[arg(long, env = "BATON_SURVIVE_CRASHES")]
     survive_crashes: bool,
+    /// As `cache_acls` in the file, for the nodes that `baton dev` starts
+    #[arg(long, env = "BATON_CACHE_ACLS", hide = true)]
+    cache_acls: bool,
     /// Only say whether this could take over from a node that gives this account of itself
     #[arg(long, hide = true)]
     could_succeed: Option<String>,
@@ -185,6 +188,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 deposited,
                 only_inherit: is_stand_in,
                 expects_umount: args.settings.mount.is_some(),
+                caches_lists: config.cache_acls || args.cache_acls,
             })
         });
         serve(node, &config, &machine, listener, tenancy, mount.transpose()?.map(|it| (it, obeyed)))
@@ -213,6 +217,10 @@ pub fn supervise() -> Result<ExitCode> {
     baton_os::withstand_memory_pressure();
     baton_fuse::supervise(successor::stand_in()?)?;
     Ok(ExitCode::SUCCESS)
+}
+
+pub fn delay_suspends() -> Result<ExitCode> {
+    match baton_fuse::delay_suspends()? {}
 }
 
 pub fn hold_barriers() -> Result<ExitCode> {

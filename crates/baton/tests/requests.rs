@@ -32,23 +32,25 @@ type Count<'a> = &'a mut dyn FnMut(&mut dyn FnMut());
 /// It gets a directory two steps below the mount point, with `FILES` that another mount has made.
 /// A cold call is the first to walk those steps.
 type Call = fn(&Path, Count);
+type Cost = [u64; 2];
 
-/// The most requests from the kernel and to the shards: for the files' owner, and for a stranger.
-const BOUNDS: [(&str, Call, [u64; 2], [u64; 2]); 14] = [
-    ("cold stat", |dir, count| count(&mut || stat(dir)), [7, 3], [10, 3]),
-    ("warm stat", |dir, count| warm(dir, count, stat), [0, 0], [0, 0]),
-    ("cold miss", |dir, count| count(&mut || miss(dir)), [6, 3], [9, 3]),
-    ("warm miss", |dir, count| warm(dir, count, miss), [0, 0], [0, 0]),
-    ("cold open, read, close", |dir, count| count(&mut || read(dir)), [11, 3], [15, 3]),
-    ("warm open, read, close", |dir, count| warm(dir, count, read), [2, 0], [2, 0]),
-    ("cached read", cached_read, [0, 0], [0, 0]),
-    ("cold listing", |dir, count| count(&mut || list(dir)), [8, 3], [11, 3]),
-    ("warm listing", |dir, count| warm(dir, count, list), [6, 0], [9, 0]),
-    ("create, write, close", write_new, [9, 2], [13, 2]),
-    ("fsync", fsync, [1, 1], [1, 1]),
-    ("open, append, close", |dir, count| warm(dir, count, append), [7, 1], [11, 1]),
-    ("rename", rename, [10, 1], [18, 1]),
-    ("unlink", unlink, [5, 1], [9, 1]),
+/// The most requests from the kernel and to the shards: for the files' owner, and for a stranger with
+/// `cache_acls` and without.
+const BOUNDS: [(&str, Call, Cost, Cost, Cost); 14] = [
+    ("cold stat", |dir, count| count(&mut || stat(dir)), [7, 3], [10, 3], [12, 3]),
+    ("warm stat", |dir, count| warm(dir, count, stat), [0, 0], [0, 0], [3, 0]),
+    ("cold miss", |dir, count| count(&mut || miss(dir)), [6, 3], [9, 3], [11, 3]),
+    ("warm miss", |dir, count| warm(dir, count, miss), [0, 0], [0, 0], [3, 0]),
+    ("cold open, read, close", |dir, count| count(&mut || read(dir)), [11, 3], [15, 3], [18, 3]),
+    ("warm open, read, close", |dir, count| warm(dir, count, read), [2, 0], [2, 0], [8, 0]),
+    ("cached read", cached_read, [0, 0], [0, 0], [0, 0]),
+    ("cold listing", |dir, count| count(&mut || list(dir)), [8, 3], [11, 3], [13, 3]),
+    ("warm listing", |dir, count| warm(dir, count, list), [6, 0], [9, 0], [11, 0]),
+    ("create, write, close", write_new, [9, 2], [13, 2], [16, 2]),
+    ("fsync", fsync, [1, 1], [1, 1], [1, 1]),
+    ("open, append, close", |dir, count| warm(dir, count, append), [7, 1], [11, 1], [14, 1]),
+    ("rename", rename, [10, 1], [18, 1], [20, 1]),
+    ("unlink", unlink, [5, 1], [9, 1], [11, 1]),
 ];
 
 /// The daemon fetches lifetimes in the background.
@@ -160,13 +162,26 @@ fn cost(address: &str, user: u32, dir: &Path, call: Call) -> [u64; 2] {
 
 #[test]
 fn common_calls_cost_no_more_requests_than_their_bounds() {
+    assert_within_bounds(false);
+}
+
+#[test]
+fn a_stranger_costs_fewer_requests_if_access_control_lists_are_cached() {
+    assert_within_bounds(true);
+}
+
+fn assert_within_bounds(caches_lists: bool) {
     let cluster = Cluster::up();
+    if caches_lists {
+        cluster.sh("sed -i 's/^# cache_acls/cache_acls/' conf/0/node.toml; baton dev reload . 0");
+    }
     let address = cluster.web_address(0);
     give_to_owner(&cluster.mount(1), 0o755);
     // The subdirectories of a small root would be prefetched, and no call would be cold.
     (0..SMALL_DIRECTORY)
         .for_each(|n| fs::write(cluster.mount(1).join(format!("pad{n}")), "").unwrap());
-    let users = BOUNDS.iter().flat_map(|&(name, call, owner, stranger)| {
+    let users = BOUNDS.iter().flat_map(|&(name, call, owner, with, without)| {
+        let stranger = if caches_lists { with } else { without };
         [(OWNER, owner), (STRANGER, stranger)].map(|(user, most)| (name, call, user, most))
     });
     let mut over: Vec<_> = users.map(|row| (row, [u64::MAX; 2])).collect();

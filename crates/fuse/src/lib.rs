@@ -33,6 +33,7 @@ pub use barrier::holder::{HOLDER_COMMAND, hold_barriers};
 pub use handover::format as handover_format;
 pub use kernel::{
     mount::{abort, unmount},
+    power::{BRAKE_COMMAND, delay_suspends},
     remains::abort_remains,
     restrictions::Restrictions,
     seal::{seal, unseal},

@@ -65,6 +65,8 @@ pub struct Options {
     pub only_inherit: bool,
     /// Keep none of its directories open for long, so that `umount` does not find it busy.
     pub expects_umount: bool,
+    /// The kernel may keep an access control list beside a lifetime of attributes.
+    pub caches_lists: bool,
 }
 
 /// What the node may ask of its mount. An order is carried out when its sender hears back.
@@ -274,6 +276,7 @@ impl Makings {
         let (host, client) = (self.host.clone(), self.client.clone());
         let mut caches = Caches::new(host, client, device, features, &self.mountpoint, watch)?;
         caches.renewer.keeps_open = !self.options.expects_umount;
+        caches.allow_cached_lists(self.options.caches_lists);
         if self.options.expects_umount {
             caches.door.allow_umount();
         }

@@ -140,15 +140,42 @@ fn a_lifetime_is_over_in_time_though_daemon_and_supervisor_are_both_frozen() {
     assert_eq!(beside_frozen_node(&cluster, || fs::write(there, "22").unwrap(), len), 2);
 }
 
-/// A departure: the kernel has one cache of lists, with no lifetime, for checks and for `getxattr`.
+/// The kernel has one cache of lists, with no lifetime, for checks and for `getxattr`.
 #[test]
 fn fgetxattr_shows_a_new_access_control_list_on_a_node_that_is_frozen() {
     let cluster = Cluster::up();
+    let [here, there] = plate(&cluster);
+    let inodes = [here.parent().unwrap(), &here].map(|path| File::open(path).unwrap());
+    let have_lists = || inodes.each_ref().map(|it| fgetxattr(it, LIST, &mut [0; 64]).is_ok());
+    for (index, path) in [there.parent().unwrap(), &there].into_iter().enumerate() {
+        let inode = &inodes[index];
+        until_cached(&cluster, || _ = inode.metadata().unwrap());
+        assert_eq!(have_lists(), [index > 0, false]);
+        let has_list = || fgetxattr(inode, LIST, &mut [0; 64]).is_ok();
+        assert!(beside_frozen_node(&cluster, || shut_nobody_out(path), has_list), "{path:?}");
+    }
+}
+
+/// The first mount's kernel may cache access control lists.
+fn cluster_that_caches_lists() -> Cluster {
+    let cluster = Cluster::up();
+    cluster.sh("sed -i 's/^# cache_acls/cache_acls/' conf/0/node.toml; baton dev reload . 0");
+    cluster
+}
+
+#[test]
+fn an_owners_walk_costs_no_request_just_after_another_users() {
+    let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0);
-    let dir = File::open(here).unwrap();
-    let has_list = || fgetxattr(&dir, LIST, &mut [0; 64]).is_ok();
-    until_cached(&cluster, || assert!(dir.metadata().is_ok() && !has_list()));
-    assert!(beside_frozen_node(&cluster, || shut_nobody_out(&there), has_list));
+    fs::create_dir_all(there.join("shot/look")).unwrap();
+    make_file(&there.join("shot/look/plate"));
+    let start = handle(&here);
+    let look = || _ = statat(&start, "shot/look/plate", AtFlags::empty()).unwrap();
+    let is_free = |_| {
+        as_nobody(look);
+        rise_of(&cluster, LOOKS, look) == 0
+    };
+    within(SOON, || (0..10).all(is_free).then_some(()));
 }
 
 #[test]
@@ -173,7 +200,7 @@ fn a_few_lookups_bring_lifetimes_for_all_the_files_of_a_directory() {
 
 #[test]
 fn another_users_walk_costs_no_request_after_a_pause_that_outlasts_a_lifetime() {
-    let cluster = Cluster::up();
+    let cluster = cluster_that_caches_lists();
     let [here, there] = directory(&cluster, 0);
     fs::create_dir_all(there.join("shot/look")).unwrap();
     make_file(&there.join("shot/look/plate"));
@@ -188,7 +215,7 @@ fn another_users_walk_costs_no_request_after_a_pause_that_outlasts_a_lifetime() 
 
 #[test]
 fn another_user_walks_with_no_request_and_is_shut_out_by_a_new_list_at_once() {
-    let cluster = Cluster::up();
+    let cluster = cluster_that_caches_lists();
     let [here, there] = plate(&cluster);
     // Not from the root: newer kernels keep no list for that.
     let start = handle(here.parent().unwrap());
@@ -245,8 +272,8 @@ fn readers_of_an_access_control_list_do_not_keep_a_lifetime_from_being_ended() {
 }
 
 /// No test can suspend a machine. So the first daemon is shown `power` for `/sys/power`, and once `slept` exists,
-/// the clocks as they would be afterwards.
-fn restart_as_laptop(cluster: &Cluster) {
+/// the clocks as they would be afterwards. It is started through the command `wrapper`.
+fn restart_as_laptop(cluster: &Cluster, wrapper: &str) {
     cluster.sh(r#"cc -shared -fPIC -o laptop.so -DTOP="\"$PWD\"" -x c - <<'END'
             #define _GNU_SOURCE
             #include <stdio.h>
@@ -271,39 +298,76 @@ fn restart_as_laptop(cluster: &Cluster) {
             }
 END
         mkdir -p power; echo freeze mem >power/state
-        baton dev kill . 0; LD_PRELOAD=$PWD/laptop.so baton dev restart . 0"#);
+        baton dev kill . 0"#);
+    cluster.sh(&format!("LD_PRELOAD=$PWD/laptop.so {wrapper} baton dev restart . 0"));
 }
 
+/// The laptop's processes that delay a suspend.
+fn brakes(cluster: &Cluster) -> Vec<u32> {
+    let has = |pid: &u32, part, text: &str| {
+        fs::read_to_string(format!("/proc/{pid}/{part}")).is_ok_and(|it| it.contains(text))
+    };
+    let mock = cluster.dir().join("laptop.so").canonicalize().unwrap();
+    let pids = fs::read_dir("/proc").unwrap();
+    pids.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+        .filter(|pid| has(pid, "comm", "baton-brake"))
+        .filter(|pid| has(pid, "maps", mock.to_str().unwrap()))
+        .collect()
+}
+
+/// Where the deadline class is refused, a laptop's kernel caches no attributes.
+fn warm_laptop(cluster: &Cluster, look: impl Fn()) {
+    let probe = "taskset -c 0-1023 chrt -d -T 20000000 -P 100000000 0 true || echo refused";
+    match cluster.sh(probe).contains("refused") {
+        true => (0..100).for_each(|_| look()),
+        false => until_cached(cluster, look),
+    }
+}
+
+/// Every kind of suspend begins by waiting until each thread has taken a signal, as a stop does.
 #[test]
 fn no_cached_name_is_used_for_a_window_after_a_suspend() {
     let cluster = Cluster::up();
-    restart_as_laptop(&cluster);
+    restart_as_laptop(&cluster, "");
     let [here, _] = plate(&cluster);
-    until_cached(&cluster, || _ = fs::metadata(&here).unwrap());
-    let _switch = File::options().write(true).open(cluster.dir().join("power/state")).unwrap();
-    fs::metadata(&here).unwrap();
-    let began = Instant::now();
-    fs::write(cluster.dir().join("slept"), "").unwrap();
-    fs::metadata(&here).unwrap();
-    assert!(began.elapsed() >= WINDOW);
+    warm_laptop(&cluster, || _ = fs::metadata(&here).unwrap());
+    let brakes = brakes(&cluster);
+    let freeze = || brakes.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
+    let waited = beside_frozen_node(&cluster, freeze, || {
+        let began = Instant::now();
+        fs::write(cluster.dir().join("slept"), "").unwrap();
+        fs::metadata(&here).unwrap();
+        began.elapsed()
+    });
+    brakes.iter().for_each(|pid| signal(*pid, libc::SIGCONT));
+    assert!(waited >= WINDOW, "{waited:?}");
 }
 
 #[test]
-fn attributes_have_lifetimes_only_while_no_program_is_ready_to_suspend_the_machine() {
+fn attributes_have_lifetimes_only_while_a_suspend_would_be_delayed() {
     const ASKS: u64 = 50;
     let cluster = Cluster::up();
-    let state = cluster.dir().join("power/state");
-    fs::create_dir(state.parent().unwrap()).unwrap();
-    let mut switch = File::create(&state).unwrap();
-    restart_as_laptop(&cluster);
-    let file = handle(&plate(&cluster)[0]);
-    let look = || _ = file.metadata().unwrap();
-    let count = || rise_of(&cluster, LOOKS, || (0..ASKS).for_each(|_| look()));
-    assert!(count() >= ASKS, "under a descriptor from before the daemon's start");
-    drop(switch);
-    until_cached(&cluster, look);
-    switch = File::options().write(true).open(&state).unwrap();
-    assert!(count() >= ASKS);
-    drop(switch);
-    until_cached(&cluster, look);
+    let [here, _] = plate(&cluster);
+    let look = |file: &File| _ = file.metadata().unwrap();
+    let count = |file| rise_of(&cluster, LOOKS, || (0..ASKS).for_each(|_| look(file)));
+    restart_as_laptop(&cluster, "");
+    let file = handle(&here);
+    warm_laptop(&cluster, || look(&file));
+    let brakes = brakes(&cluster);
+    brakes.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
+    assert!(count(&file) >= ASKS);
+    brakes.iter().for_each(|pid| signal(*pid, libc::SIGKILL));
+    warm_laptop(&cluster, || look(&file));
+}
+
+#[test]
+fn a_laptop_that_may_not_delay_a_suspend_says_so_and_gives_attributes_no_lifetimes() {
+    const ASKS: u64 = 50;
+    let cluster = Cluster::up();
+    let [here, _] = plate(&cluster);
+    restart_as_laptop(&cluster, "setpriv --bounding-set -sys_nice --inh-caps -sys_nice");
+    within(SOON, || (cluster.times_logged("cannot use SCHED_DEADLINE") > 0).then_some(()));
+    let file = handle(&here);
+    let look = || (0..ASKS).for_each(|_| _ = file.metadata().unwrap());
+    assert!(rise_of(&cluster, LOOKS, look) >= ASKS);
 }

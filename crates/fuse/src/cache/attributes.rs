@@ -14,6 +14,8 @@
 //! 3. **Only replies to our own threads give one.** A directory's attributes then end inside the window
 //!    even if nothing of ours is running, and shut in any name whose lifetime began late.
 
+mod lists;
+
 use std::{iter::successors, os::fd::AsFd, rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Time};
@@ -63,6 +65,7 @@ struct Lifetime {
     /// Its end if our thread has acted late on the reply.
     late_until: Time,
     is_ending: bool,
+    pinned: Option<lists::Pinned>,
 }
 
 impl Lifetime {
@@ -81,6 +84,7 @@ pub struct Attributes {
     /// The threads that have yet to act on a reply that makes a name, and its inode. The kernel takes
     /// those attributes however old they are by then.
     pub(super) makers: Map<u32, Ino>,
+    lists: lists::Lists,
 }
 
 impl Attributes {
@@ -128,7 +132,7 @@ pub struct Demand {
     pub(super) kept_until: Time,
     /// Until then every walk through it is to be seen.
     watched_until: Time,
-    /// The kernel has asked for its access control list, as it does for any user but the owner.
+    /// The kernel may cache its access control list, and has asked for that, as it does for any user but the owner.
     is_list_used: bool,
 }
 
@@ -213,28 +217,18 @@ impl Caches {
             (demand.has_unseen_users, demand.kept_until) = (true, until)
         });
         let (is_directory, late_until) = (attr.kind == Kind::Dir, Time::default());
-        let new = Lifetime { node, values, is_directory, until, late_until, is_ending: false };
+        let new = Lifetime {
+            node,
+            values,
+            is_directory,
+            until,
+            late_until,
+            is_ending: false,
+            pinned: None,
+        };
         let lifetime = attributes.lifetimes.entry(attr.ino).or_insert(new);
         lifetime.until = lifetime.until.max(until);
         true
-    }
-
-    /// Call it before a reply that carries an access control list, or says that there is none (K11).
-    ///
-    /// The kernel keeps that until it next gets or drops the attributes. A check of permissions makes sure
-    /// of those first, but `getxattr` does not. So a list may stay only beside a lifetime, and is dropped
-    /// with that, or when the window ends. A drop also makes void the replies that are on their way.
-    pub fn telling_list(&self, request: &Request, has_token: bool) {
-        if !self.renewer.is_thread(request.pid) && !self.door.is_thread(request.pid) {
-            self.with_inode(request.ino, |inode| inode.demand.is_list_used = true);
-        }
-        if !has_token || !self.has_lifetime(request.ino) || self.is_spare(request.node) {
-            self.device.drop_attr(request.node);
-        }
-    }
-
-    pub(super) fn is_list_used(&self, node: Node) -> bool {
-        self.with_inode(self.ino_of(node), |inode| inode.demand.is_list_used) == Some(true)
     }
 
     /// Whether a walk or a read may be under way that a lifetime has let begin with no request.
@@ -383,7 +377,7 @@ impl Caches {
             attributes.lifetimes.remove(&ino);
             return false;
         }
-        lifetime.is_ending = true;
+        (lifetime.is_ending, lifetime.pinned) = (true, None);
         drop(attributes);
         self.with_inode(ino, |Inode { demand, .. }| {
             (demand.cool_at, demand.walks) = (now + COOL_DOWN, 0)
@@ -468,17 +462,6 @@ impl Caches {
         }
         for lifetime in self.attributes.borrow().lifetimes.values().filter(|it| !it.is_ending) {
             self.device.drop_attr(lifetime.node);
-        }
-    }
-
-    /// Ends once the lifetimes that have been given are over.
-    pub async fn outlive_lifetimes(&self) {
-        loop {
-            self.look_at_quiet_callers();
-            self.attributes.borrow_mut().sweep(&self.device, self.host.now());
-            let last = self.attributes.borrow().lifetimes.values().map(Lifetime::end).max();
-            let Some(last) = last else { return };
-            self.host.sleep_until(last.max(self.host.now() + RETRY_EVERY)).await;
         }
     }
 

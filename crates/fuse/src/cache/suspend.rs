@@ -6,57 +6,54 @@
 //! until the machine has been awake for a whole window. A walk that was answered earlier began before the
 //! suspend, when its names were right.
 //!
-//! That takes attributes with no lifetime. So they get one only while a suspend is *ruled out*.
+//! That takes attributes with no lifetime. So they get one only while the [brake](power) *rules out* a suspend
+//! before its end.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::Cell,
+    io,
+    rc::Rc,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
     time::Duration,
 };
 
-use baton_host::Signal;
 use baton_wire::timing::WINDOW;
+use futures::channel::oneshot;
+
+use super::{Caches, WAKE_MARGIN};
+use crate::kernel::power::{self, Brake};
+
+/// How soon, and at last how often, a brake that has failed is started again.
+const RESTART_FIRST: Duration = Duration::from_millis(250);
+const RESTART_EVERY: Duration = Duration::from_secs(600);
+const NEVER: u64 = u64::MAX;
 
 pub struct Suspends {
     /// The machine had slept for no longer than this when we last looked.
     slept_at_most: Cell<Duration>,
     /// By the clock that stands still in a suspend.
     stretched_until: Cell<Duration>,
-    /// No suspend can begin without our leave.
-    is_ruled_out: Cell<bool>,
-    openers: RefCell<Vec<u32>>,
-    expected: Signal,
+    /// That clock cannot stop before so many nanoseconds.
+    earliest: Arc<AtomicU64>,
 }
 
 impl Suspends {
     pub fn new() -> Self {
         let awake = read(libc::CLOCK_MONOTONIC);
         let slept_at_most = read(libc::CLOCK_BOOTTIME).saturating_sub(awake).into();
-        let (stretched_until, is_ruled_out, openers, expected) = Default::default();
-        Self { slept_at_most, stretched_until, is_ruled_out, openers, expected }
+        let (stretched_until, earliest) = Default::default();
+        Self { slept_at_most, stretched_until, earliest }
     }
 
+    /// Whether a lifetime that is given now would be over before any suspend.
     pub(super) fn is_ruled_out(&self) -> bool {
-        self.is_ruled_out.get()
-    }
-
-    /// This thread is about to open a file through which it can suspend the machine.
-    pub fn expect(&self, thread: u32) {
-        self.is_ruled_out.set(false);
-        self.openers.borrow_mut().push(thread);
-        self.expected.notify();
-    }
-
-    /// Gives the threads that have been expected since a suspend was last ruled out.
-    pub async fn until_possible(&self) -> Vec<u32> {
-        self.expected.until(|| !self.is_ruled_out()).await;
-        self.openers.borrow().clone()
-    }
-
-    /// No such file was open after the first `count` of those threads had finished opening theirs.
-    pub fn rule_out(&self, count: usize) {
-        let mut openers = self.openers.borrow_mut();
-        openers.drain(..count);
-        self.is_ruled_out.set(openers.is_empty());
+        let earliest = self.earliest.load(Relaxed);
+        earliest == NEVER
+            || read(libc::CLOCK_MONOTONIC) + WINDOW + WAKE_MARGIN < Duration::from_nanos(earliest)
     }
 
     /// How much longer a lifetime from before a suspend may run. Call it regularly, or one from long
@@ -73,6 +70,42 @@ impl Suspends {
         self.slept_at_most.update(|known| if has_slept { at_most } else { known.min(at_most) });
         self.stretched_until.get().checked_sub(after)
     }
+}
+
+impl Caches {
+    /// Keeps a brake running, if the machine needs one.
+    pub async fn put_off_suspends(self: Rc<Self>) {
+        let (mut pause, mut last_error) = (RESTART_FIRST, String::new());
+        while let Err(error) = self.run_brake().await {
+            if last_error != error.to_string() {
+                tracing::warn!(%error, "a suspend could not be delayed, so the kernel caches no attributes for now");
+            }
+            self.host.sleep(pause).await;
+            (pause, last_error) = (RESTART_EVERY.min(pause * 2), error.to_string());
+        }
+    }
+
+    async fn run_brake(&self) -> io::Result<()> {
+        let can_suspend = self.survey_threads.run(|_| power::can_suspend()).await;
+        if !can_suspend.unwrap_or(Ok(true))? {
+            self.suspends.earliest.store(NEVER, Relaxed);
+            return Ok(());
+        }
+        let ((end, ended), earliest) =
+            (oneshot::channel(), Arc::downgrade(&self.suspends.earliest));
+        // Not in a pool, since a reload waits for those to be idle.
+        let listener = thread::Builder::new().name("fuse-brake".into());
+        listener.spawn(move || end.send(listen_to_brake(&earliest)))?;
+        ended.await.map_err(io::Error::other)?
+    }
+}
+
+fn listen_to_brake(earliest: &Weak<AtomicU64>) -> io::Result<()> {
+    let mut brake = Brake::start()?;
+    while let (bound, Some(earliest)) = (brake.next_bound()?, earliest.upgrade()) {
+        earliest.store(bound.as_nanos() as u64, Relaxed);
+    }
+    Ok(())
 }
 
 /// Through the C library, where a test can step in.

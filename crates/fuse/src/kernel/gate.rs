@@ -11,7 +11,6 @@
 //! time, and only the door's can be checked without asking a daemon that may be stopped.
 
 use std::{
-    ffi::{CStr, CString},
     io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd},
     ptr,
@@ -46,8 +45,6 @@ pub struct Waiter {
     pub ino: Ino,
     /// 0 if it is outside our pid namespace.
     pub thread: u32,
-    /// It is no read of the mount, but an `open` of a file that is [watched](Gate::watch_opens).
-    pub opens: bool,
     file: OwnedFd,
 }
 
@@ -96,21 +93,8 @@ impl Gate {
         self.mark(libc::FAN_MARK_ADD | ignore, door.as_raw_fd())
     }
 
-    /// Has every `open` of a file elsewhere wait here too, whether or not the gate is open.
-    pub fn watch_opens(&self, dir: BorrowedFd, name: &str) -> io::Result<()> {
-        self.mark_for(
-            libc::FAN_OPEN_PERM,
-            libc::FAN_MARK_ADD,
-            dir.as_raw_fd(),
-            &CString::new(name)?,
-        )
-    }
-
     fn mark(&self, how: u32, dir: RawFd) -> io::Result<()> {
-        self.mark_for(libc::FAN_ACCESS_PERM, how | libc::FAN_MARK_FILESYSTEM, dir, c".")
-    }
-
-    fn mark_for(&self, event: u64, how: u32, dir: RawFd, name: &CStr) -> io::Result<()> {
+        let (how, event, name) = (how | libc::FAN_MARK_FILESYSTEM, libc::FAN_ACCESS_PERM, c".");
         // SAFETY: the name outlives the call.
         match unsafe { libc::fanotify_mark(self.as_raw_fd(), how, event, dir, name.as_ptr()) } {
             0 => Ok(()),
@@ -150,12 +134,7 @@ impl Gate {
             let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
             let status = rustix::fs::statx(&file, "", flags, StatxFlags::INO);
             let ino = status.map_or(Ino::default(), |status| Ino(status.stx_ino));
-            Waiter {
-                ino,
-                thread: event.pid as u32,
-                opens: event.mask & libc::FAN_OPEN_PERM != 0,
-                file,
-            }
+            Waiter { ino, thread: event.pid as u32, file }
         };
         buffer[..len].as_chunks().0.iter().map(waiter).collect()
     }

@@ -76,7 +76,7 @@ pub fn consult(inode: BorrowedFd) {
     let _ = statx(inode, "", AtFlags::EMPTY_PATH, StatxFlags::MODE | StatxFlags::SIZE);
 }
 
-/// Has it ask for them in any case.
-pub fn refetch(inode: BorrowedFd) {
-    let _ = statx(inode, "", AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH, StatxFlags::MODE);
+/// Has it ask for them in any case. It first forgets the inode's access control lists.
+pub fn refetch(inode: BorrowedFd) -> Result<(), Errno> {
+    statx(inode, "", AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH, StatxFlags::MODE).map(drop)
 }

@@ -174,19 +174,6 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
     Ok(found)
 }
 
-/// Whether any process that we can see has one of these files open. They must be of a file system that cannot fail.
-pub fn is_any_open(files: &[FileId]) -> bool {
-    let mut is_open = false;
-    with_newcomers("/proc", |process| {
-        let table = format!("/proc/{process}/fd");
-        with_newcomers(&table, |fd| {
-            let file = identify(CWD, &format!("{table}/{fd}")).unwrap_or_default();
-            is_open |= file.is_some_and(|file| files.contains(&file));
-        });
-    });
-    is_open
-}
-
 /// Those on this connection's mount, of every thread that we can see.
 pub fn working_directories(connection: u32) -> Vec<Ino> {
     let of = |thread| {

@@ -204,10 +204,8 @@ pub fn waits_at_end_of_write(thread: u32) -> bool {
         && caller::read(thread, "stack").as_ref() == Some(&stack)
 }
 
-/// Whether a thread that has been let through the gate may be yet to get its descriptor. One on a processor shows nothing.
-pub fn may_be_opening(thread: u32) -> bool {
-    let is_there = |stack: String| stack.is_empty() || stack.contains("open");
-    caller::read(thread, "stack").is_none_or(is_there) && state(thread).is_some_and(|it| it != 'Z')
+pub fn is_yielding(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| stack.contains("sched_yield"))
 }
 
 pub fn is_renaming(thread: u32) -> bool {

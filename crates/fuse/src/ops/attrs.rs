@@ -70,6 +70,7 @@ impl Filesystem {
         let errand = self.caches.door.errand(request.pid);
         match errand {
             Some(Errand::EndLifetime) => return self.answer_ender(request),
+            Some(Errand::ForgetLists) => return Err(Errno::AGAIN),
             Some(Errand::FetchLifetime | Errand::FetchListing) => {}
             None => self.caches.stand_back(request.ino).await,
         }
@@ -226,13 +227,14 @@ impl Filesystem {
         if is_foreign(name) {
             return Err(Errno::NOTSUP);
         }
-        let is_list = ACLS.contains(&&name[..]);
-        if is_list {
+        let may_be_cached =
+            ACLS.contains(&&name[..]) && !Box::pin(self.caches.forget_lists(request)).await;
+        if may_be_cached {
             // Or each reply would make void the one that is to end the lifetime.
             self.caches.lifetime_ended(request.ino).await;
         }
         let xattrs = self.client.xattrs(request.ino).await?;
-        if is_list {
+        if may_be_cached {
             let has_token = self.client.cached_xattrs(request.ino).is_some_and(|it| it == xattrs);
             self.caches.telling_list(request, has_token);
         }

@@ -2,7 +2,6 @@
 //! there. Each goes on once the mount is in touch and its own file has been refreshed.
 
 mod copies;
-mod suspends;
 
 use std::{
     cell::Cell,
@@ -130,18 +129,12 @@ impl Filesystem {
         if !keeper.is_up.get() {
             self.put_up_gate(keeper).await?;
         }
-        let _watch =
-            self.host().spawn_owned(self.clone().watch_suspends(keeper.gate.get_ref().clone()));
+        let _watch = self.host().spawn_owned(self.caches.clone().put_off_suspends());
         loop {
             for waiter in keeper.next_waiters(&self.caches).await? {
                 let filesystem = self.clone();
                 self.host().spawn(async move {
-                    let verdict = if waiter.opens {
-                        filesystem.hold_suspender(waiter.thread).await;
-                        Ok(())
-                    } else {
-                        filesystem.judge(waiter.ino, waiter.thread).await
-                    };
+                    let verdict = filesystem.judge(waiter.ino, waiter.thread).await;
                     if let Some(keeper) = &filesystem.gatekeeper {
                         keeper.answer(&filesystem.caches, waiter, verdict).await;
                     }

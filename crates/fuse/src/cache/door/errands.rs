@@ -25,6 +25,8 @@ pub enum Errand {
     /// For those of all that is in a directory.
     FetchListing,
     EndLifetime,
+    /// It must be refused with `EAGAIN`, which leaves their lifetime running.
+    ForgetLists,
 }
 
 impl Door {
@@ -90,11 +92,19 @@ impl Door {
             let held = lock(&way).held.clone()?;
             let inode = inodes::open(held.anchor.as_ref()?.as_fd(), node)?;
             on_errand(&way, Errand::EndLifetime, inode, |inode| {
-                inodes::refetch(inode);
+                let _ = inodes::refetch(inode);
                 inodes::held(inode)
             })
         });
         async move { outcome.await? }
+    }
+
+    /// Has the kernel forget the inode's access control lists, and nothing else. False if it may not have.
+    pub fn forget_lists(&self, inode: OwnedFd) -> impl Future<Output = bool> + 'static {
+        let way = self.way.clone();
+        let outcome =
+            self.enders.run(move |_| on_errand(&way, Errand::ForgetLists, inode, inodes::refetch));
+        async move { outcome.await == Some(Err(rustix::io::Errno::AGAIN)) }
     }
 }
 
