@@ -44,8 +44,9 @@ The kernel's clock stands still in a suspend, and a call that it answers by itse
 
 The first three were judged from what we know of them, and not tried. The mark delays a suspend by up to 2 s. While a daemon is stopped, any `open` of those two files waits for it.
 It was tested with a mock of the file and of the clocks, since this machine cannot suspend. It does not see `/dev/snapshot`, or a suspender in another network namespace, whose `sysfs` has other inodes.
+So it was replaced: [the freezer can be delayed after all](bug-suspend-by-another-way.md).
 
-**Left open.** While daemon and supervisor are both frozen, `fgetxattr` shows the access control list that was cached ([X3](../docs/departures.md)). The kernel has one cache for that and for its checks, and without it other users gain nothing.
+**Left open.** While daemon and supervisor are both frozen, `fgetxattr` shows the access control list that was cached ([X3](../docs/departures.md)). The kernel has one cache for that and for its checks, and without it other users gain nothing. It has [since been fixed](bug-k11-old-access-control-list.md#it-came-back-with-lifetimes).
 
 ## What each change gains
 

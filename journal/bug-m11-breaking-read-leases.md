@@ -75,3 +75,18 @@ most of it through reloads, pauses, cuts and restarts. In 800,000 checks no cach
 
 The tests of the first two failed before: `leases::a_munmap_that_follows_the_close_breaks_a_read_lease_on_another_node_before_it_returns`, and `mounting::a_read_only_node_refuses_changes_through_a_bind_mount_that_lacks_the_flag` in `guards`.
 Before Linux 6.16 the purge can come when another node first uses a page of a writable mapping, so a lease can then be broken with no change, as by a local writer's `open`. That was not run.
+
+## `syncfs` settles too
+
+The third find had two causes. A [barrier](bug-l1-syncfs-saves-nothing.md) was lifted once its writes were committed. And a change that is committed at once, such as an append, a patch or `O_TRUNC`, put none up.
+
+| Option | Verdict |
+|---|---|
+| Settle each such change before it returns | A further round trip in each append to a shared manifest, and in each write under a lock. It is what happens while no barrier can go up |
+| Break leases at the recall, before the commit | The holder can take a new one, and read the old bytes |
+| **Settle before a barrier is lifted, and put one up for a committed change that is unsettled** | Chosen. If the last such change needed one, the next goes up while its commit is under way |
+
+A file that no other mount may have open costs nothing more. Others cost up to four barriers a second for the mount, and one `Settle` a file for each. That was not timed.
+The flusher now also sleeps through a slow holder's second, or a dead reader's window. A file that cannot be settled for 15 s fails `syncfs`, and then fails later barriers at once, as one does that cannot be committed.
+
+`leases::each_kind_of_change_on_another_node_breaks_a_read_lease_before_its_syncfs_returns` failed before, for three of its five changes. In the other two the leader's own refresh won the race.

@@ -184,5 +184,6 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
 - [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (a departure, but for the next)
 - [M11](bug-m11-breaking-read-leases.md): another node's change did not break a read lease
+- [Suspend](bug-suspend-by-another-way.md): a suspend that did not open our `/sys/power/state` left old attributes
 - [N13](bug-n13-a-snapshot-showed-an-unlink-first.md): a snapshot showed an unlink before the dead remover's kernel did
 - [N14](bug-n14-a-failing-rename-brought-a-name-back.md): a rename that was bound to fail brought a removed directory's name back
