@@ -113,6 +113,11 @@ impl Pool {
         !state.jobs.is_empty() || state.running > 0
     }
 
+    /// Whether a job must wait for another to end.
+    pub fn is_full(&self) -> bool {
+        self.state().running >= self.max_threads
+    }
+
     fn start_thread(self: &Arc<Self>) -> io::Result<()> {
         leave_idle_class();
         let pool = self.clone();

@@ -1,15 +1,17 @@
-//! Directories that other mounts move while this mount's kernel cannot get the locks to follow.
+//! Directories that other mounts move while this mount's kernel cannot get the locks to follow, or its daemon is slow to.
 
 use std::{
     env,
     fs::{self, File},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    ptr,
     sync::{Barrier, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
+use baton_wire::timing::PUSH_LIMIT;
 use rustix::{
     fs::{AtFlags, CWD, Mode, RenameFlags, mkdirat, renameat_with, unlinkat},
     mount::{MountFlags, UnmountFlags, mount, unmount},
@@ -339,4 +341,69 @@ fn a_working_directory_keeps_its_path_while_its_own_mount_renames_it_and_looks_i
             fs::rename(here.join(names[turn % 2]), here.join(names[1 - turn % 2])).unwrap();
         }
     });
+}
+
+/// Stops the thread once it is idle, so that it has none of the daemon's locks. It goes on when the calling thread ends.
+fn stop_when_idle(thread: i32) {
+    // SAFETY: none of these requests takes an address.
+    let trace = |request| unsafe { libc::ptrace(request, thread, 0_usize, 0_usize) } == 0;
+    let is_idle = |call: String| call.starts_with(&format!("{} ", libc::SYS_futex));
+    trace(libc::PTRACE_SEIZE);
+    while trace(libc::PTRACE_INTERRUPT) {
+        // SAFETY: it asks for no status.
+        unsafe { libc::waitpid(thread, ptr::null_mut(), libc::__WALL) };
+        if fs::read_to_string(format!("/proc/{thread}/syscall")).is_ok_and(is_idle) {
+            return;
+        }
+        trace(libc::PTRACE_CONT);
+        thread::sleep(Duration::from_millis(1));
+    }
+    // Only a thread that is ending cannot be traced.
+    within(Duration::from_secs(20), || fs::metadata(format!("/proc/{thread}")).err());
+}
+
+/// Makes the call while the daemon's threads of this name get no processor, for longer than a mover waits for a lock.
+fn while_starving<T>(daemon: u32, name: &str, call: impl FnOnce() -> T) -> T {
+    let (stopped, have_stopped) = mpsc::channel();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            for task in fs::read_dir(format!("/proc/{daemon}/task")).unwrap().flatten() {
+                if fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim() == name) {
+                    stop_when_idle(task.file_name().to_str().unwrap().parse().unwrap());
+                }
+            }
+            stopped.send(()).unwrap();
+            thread::sleep(PUSH_LIMIT * 3 / 2);
+        });
+        have_stopped.recv().unwrap();
+        call()
+    })
+}
+
+/// The first move starts the threads that follow such moves.
+fn move_beside_starved_threads(threads: &str, how: RenameFlags) {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir(there.join("blue")).unwrap();
+    if how == RenameFlags::EXCHANGE {
+        fs::create_dir(there.join("green")).unwrap();
+    }
+    let (idler, _other) = (Program::within(&here.join("blue")), File::open(here.join("green")));
+    let path_after = |from, to| {
+        renameat_with(CWD, there.join(from), CWD, there.join(to), how).unwrap();
+        idler.path(&here)
+    };
+    assert_eq!(path_after("blue", "green"), Path::new("green"));
+    let path = while_starving(cluster.pid(0), threads, || path_after("green", "blue"));
+    assert_eq!(path, Path::new("blue"));
+}
+
+#[test]
+fn a_rename_waits_for_a_mount_that_gets_no_processor_to_follow_it() {
+    move_beside_starved_threads("fuse-walk", RenameFlags::empty());
+}
+
+#[test]
+fn an_exchange_waits_for_a_mount_that_gets_no_processor_to_follow_it() {
+    move_beside_starved_threads("baton-exchange", RenameFlags::EXCHANGE);
 }

@@ -29,7 +29,13 @@ use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 
 pub use self::errands::Errand;
 use super::inode::{Permissions, blank};
-use crate::kernel::{caller, convert, device::Device, mount, pool::Pool, request::Node};
+use crate::kernel::{
+    caller, convert,
+    device::Device,
+    mount,
+    pool::{Pool, Watched},
+    request::Node,
+};
 
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
@@ -259,14 +265,13 @@ impl Door {
     }
 
     /// Walks to a path below the root. True if anything was found there.
-    pub fn look_up(&self, path: PathBuf) -> impl Future<Output = bool> + 'static {
-        let found = self.run(&self.walkers, move |held, way| {
+    pub fn look_up(&self, path: PathBuf) -> (Watched, impl Future<Output = bool> + 'static) {
+        self.run_watched(&self.walkers, move |held, way| {
             lock(way).restorers.insert(this_thread());
             let found = as_visitor(way, || held.walk(&path));
             lock(way).restorers.remove(&this_thread());
             found.map(drop)
-        });
-        async move { found.await.is_some() }
+        })
     }
 
     pub fn is_restorer(&self, thread: u32) -> bool {
@@ -280,9 +285,9 @@ impl Door {
         dir: Node,
         parent: PathBuf,
         name: Option<Name>,
-    ) -> impl Future<Output = bool> + 'static {
+    ) -> (Watched, impl Future<Output = bool> + 'static) {
         let hidden = format!("{}.{}", self.name, dir.0);
-        let found = self.run(&self.walkers, move |held, way| {
+        self.run_watched(&self.walkers, move |held, way| {
             as_visitor(way, || {
                 let parent = held.walk(&parent)?;
                 let look_up = |name| rustix::fs::openat(&parent, name, HANDLE, Mode::empty()).ok();
@@ -291,8 +296,7 @@ impl Door {
                 lock(way).bringers.remove(&this_thread());
                 found.map(|_| drop(name.is_none().then(|| look_up(hidden.as_bytes()))))
             })
-        });
-        async move { found.await.is_some() }
+        })
     }
 
     pub fn is_bringer(&self, thread: u32) -> bool {
@@ -308,9 +312,9 @@ impl Door {
         &self,
         dir: Node,
         [from, to]: [(PathBuf, Name); 2],
-    ) -> impl Future<Output = Option<()>> + 'static {
+    ) -> (Watched, impl Future<Output = bool> + 'static) {
         let mountpoint = self.mountpoint.clone();
-        self.run(&self.exchangers, move |held, way| {
+        self.run_watched(&self.exchangers, move |held, way| {
             let (old, new) = as_visitor(way, || held.walk(&from.0).zip(held.walk(&to.0)))?;
             let exchange = || {
                 let how = RenameFlags::EXCHANGE;
@@ -377,6 +381,17 @@ impl Door {
         let (way, path) = (self.way.clone(), self.mountpoint.join(&self.name));
         let outcome = threads.run(move |_| job(&*reach(&way, &path)?, &way));
         async move { outcome.await? }
+    }
+
+    /// The same for a job that a mover waits for. Gives whether it has succeeded.
+    fn run_watched(
+        &self,
+        threads: &Pool,
+        job: impl FnOnce(&Held, &Mutex<Way>) -> Option<()> + Send + 'static,
+    ) -> (Watched, impl Future<Output = bool> + 'static) {
+        let (way, path) = (self.way.clone(), self.mountpoint.join(&self.name));
+        let (watched, outcome) = threads.run_watched(move |_| job(&*reach(&way, &path)?, &way));
+        (watched, async move { outcome.await.flatten().is_some() })
     }
 
     /// The directory that such a name stands for.

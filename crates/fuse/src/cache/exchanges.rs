@@ -3,7 +3,7 @@
 //! A lookup that brought one would drop the other's name. Only a rename changes both at once, so a thread
 //! of ours makes one. It is shown the names as the kernel has them, and no shard hears of it.
 
-use std::rc::Rc;
+use std::{pin::pin, rc::Rc};
 
 use baton_wire::{
     Errno,
@@ -43,7 +43,8 @@ impl Caches {
         let pair = sides[0].0;
         let side = |(dir, place)| (dir, Side { pair, place, stage: Stage::Sought });
         self.exchanges.borrow_mut().extend(sides.clone().map(side));
-        self.door.exchange(pair, [from, to]).await;
+        let inos = sides.each_ref().map(|(dir, _)| self.ino_of(*dir));
+        self.watch_thread(&inos, self.door.exchange(pair, [from, to])).await;
         match sides.each_ref().map(|(dir, _)| Some(self.exchanges.borrow_mut().remove(dir)?.stage))
         {
             [Some(Stage::Exchanged), _] => Outcome::Moved,
@@ -95,7 +96,11 @@ impl Caches {
         };
         let dirs = advance(Stage::Shown, Stage::Locked)?;
         join_all([0, 1].map(|side| self.drain_walks(dirs[side].ino, places[side].0))).await;
-        let _ = self.host.timeout(PUSH_LIMIT, self.all_landed()).await;
+        let mut landed = pin!(self.all_landed());
+        // A caller that is stuck may be waiting for this rename's locks.
+        while self.host.timeout(PUSH_LIMIT, &mut landed).await.is_err() && !self.has_stuck_caller()
+        {
+        }
         let [moved, swapped] = advance(Stage::Locked, Stage::Exchanged)?;
         self.renamed(request, places, moved, Some(swapped));
         Ok(())

@@ -16,6 +16,7 @@ use baton_wire::{
 
 use super::{Caches, WAKE_MARGIN, absences::SWEEPS, eviction::Batch, nodes::Place};
 use crate::kernel::{
+    caller::{self, State},
     census,
     request::{Node, Request, UNKNOWN_THREAD},
     stack::{self, Progress},
@@ -125,22 +126,38 @@ impl Caches {
         let ino = self.ino_of(dir);
         self.expect_more_moves(ino);
         self.end_lifetime(ino).await;
-        if self.has_unseen_users(ino)
-            && let dirs = self.awaiting_census()
-            && let Some(Ok(suspects)) = self.survey_threads.run(|_| census::suspects(false)).await
-        {
-            // Unlike that list, a look may be behind some thread's `execve`, and that be waiting for us.
-            let census =
-                self.survey_threads.run(move |_| census::outwait_steps(&suspects, PUSH_LIMIT));
-            if self.host.timeout(PUSH_LIMIT, census).await == Ok(Some(true)) {
-                for (dir, until) in dirs {
-                    if self.with_inode(dir, |it| it.demand.kept_until) == Some(until) {
-                        self.clear_unseen_users(dir);
-                    }
+        if self.has_unseen_users(ino) {
+            let dirs = self.awaiting_census();
+            self.unseen_steps_taken().await;
+            for (dir, until) in dirs {
+                if self.with_inode(dir, |it| it.demand.kept_until) == Some(until) {
+                    self.clear_unseen_users(dir);
                 }
             }
         }
         self.landed_if(|step| step == Some(dir)).await;
+    }
+
+    /// Ends once every thread of the machine has been seen outside a step.
+    async fn unseen_steps_taken(&self) {
+        let mut suspects = self.suspects(false).await;
+        while !suspects.is_empty() {
+            let copy = suspects.clone();
+            let looks = self.survey_threads.run(move |_| census::still_in_step(copy));
+            // A look may be behind an `execve` that is waiting for us. The next finds that thread asleep.
+            if let Ok(Some(left)) = self.host.timeout(PUSH_LIMIT, looks).await {
+                suspects = left;
+            }
+        }
+    }
+
+    /// Whether a thread with a reply about names in hand needs more than a processor to act on it.
+    pub(super) fn has_stuck_caller(&self) -> bool {
+        self.in_hand.borrow().replies.iter().any(|(thread, reply)| {
+            reply.gifts.step.is_none()
+                && caller::state(*thread) != Some(State::Runnable)
+                && stack::progress(*thread) == Progress::MayBeWaking
+        })
     }
 
     /// A caller that we cannot follow is changing a name. It has the directory locked until it has finished.

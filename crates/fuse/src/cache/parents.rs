@@ -21,7 +21,7 @@ use baton_wire::{
 };
 
 use super::{
-    Caches,
+    Caches, WAKE_MARGIN,
     names::Lease,
     nodes::{self, Place},
 };
@@ -130,9 +130,12 @@ impl Caches {
         async move {
             // A lookup that has found it in the old place would move it back on waking.
             if let Some(from) = from {
-                caches.pass_lock(from).await;
+                let passed = caches.name_threads.run_watched(move |it| it.pass_lock(from));
+                if caches.watch_thread(&[ino], passed).await != Some(true) {
+                    caches.host.sleep(WAKE_MARGIN).await;
+                }
             } else if is_lost {
-                caches.pass_every_lock().await;
+                caches.pass_every_lock(ino).await;
             }
             let attempt = || caches.look_for(dir, path.clone(), name.as_ref());
             let mut outcome =
@@ -155,14 +158,15 @@ impl Caches {
     }
 
     /// After a crash any directory may be the old parent. Once is enough for the last daemon's replies.
-    async fn pass_every_lock(&self) {
+    async fn pass_every_lock(&self, ino: Ino) {
         if self.places.borrow().is_past_crash {
             return;
         }
         let dirs = self.nodes.borrow().directories();
-        self.name_threads
-            .run(move |it| dirs.into_iter().for_each(|dir| _ = it.pass_lock(dir)))
-            .await;
+        let passed = self
+            .name_threads
+            .run_watched(move |it| dirs.into_iter().for_each(|dir| _ = it.pass_lock(dir)));
+        self.watch_thread(&[ino], passed).await;
         self.places.borrow_mut().is_past_crash = true;
     }
 
@@ -177,8 +181,13 @@ impl Caches {
         if let Some(parent) = parent {
             let _closure = self.close(&[parent]);
             self.drain_walks(ino, parent).await;
-            if let Ok(outcome) = self.host.timeout(PUSH_LIMIT, &mut attempt).await {
-                return outcome;
+            let mut left = PUSH_LIMIT;
+            while !left.is_zero() {
+                if let Ok(outcome) = self.host.timeout(left.max(RETRY_AFTER), &mut attempt).await {
+                    return outcome;
+                }
+                let held = self.following(ino).map(|it| it.held_for(self.host.now()));
+                left = PUSH_LIMIT.saturating_sub(held.unwrap_or(PUSH_LIMIT));
             }
         }
         attempt.await
@@ -186,7 +195,8 @@ impl Caches {
 
     /// Makes the lookup, and records what the kernel has made of it.
     async fn look_for(&self, dir: Node, parent: PathBuf, name: Option<&Name>) -> Outcome {
-        let is_found = self.door.bring(dir, parent, name.cloned()).await;
+        let brought = self.door.bring(dir, parent, name.cloned());
+        let is_found = self.watch_thread(&[self.ino_of(dir)], brought).await;
         let shown_in = self.moves.borrow_mut().get_mut(&dir).and_then(|it| it.shown_in.take());
         let Some(parent) = shown_in else { return Outcome::Unreached };
         match name {

@@ -5,7 +5,7 @@
 //! moves it, and is *followed* until the kernel has that id under the new name. Meanwhile programs that
 //! look for it are given spare ids, since their lookups hold a lock that the move may need.
 
-use std::{rc::Rc, time::Duration};
+use std::{pin::pin, rc::Rc, time::Duration};
 
 use baton_host::{Map, Signal, Time};
 use baton_wire::{
@@ -16,9 +16,13 @@ use baton_wire::{
 
 use super::{Caches, nodes, notices::Notice};
 use crate::kernel::{
+    pool::Watched,
     request::{Node, Request},
     stack,
 };
+
+/// How often a following that takes long is looked at, to see what it is waiting for.
+const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Places {
@@ -44,7 +48,7 @@ pub struct Following {
     is_endangered: bool,
     /// How many rounds have left it in its place.
     pub placings: u64,
-    /// Since when it has been waiting for the kernel, rather than for the cluster.
+    /// Since when it has been waiting for the kernel's locks. Waits for the cluster or a processor put this off.
     held_since: Option<Time>,
 }
 
@@ -140,6 +144,56 @@ impl Caches {
         }
     }
 
+    /// The directory's move waits for the other's, and so has been held up for no longer than that.
+    pub fn hold_behind(&self, ino: Ino, other: Ino) {
+        self.start_following(other);
+        let now = self.host.now();
+        let [own, others] = [ino, other].map(|it| self.following(it).map(|it| it.held_for(now)));
+        if let Some((own, others)) = own.zip(others) {
+            self.excuse(ino, own.saturating_sub(others));
+        }
+    }
+
+    /// This much of the wait was not for a lock.
+    fn excuse(&self, ino: Ino, time: Duration) {
+        if let Some(it) = self.places.borrow_mut().followed.get_mut(&ino) {
+            it.held_since = it.held_since.map(|since| self.host.now().min(since + time));
+        }
+    }
+
+    /// Waits for a step of these directories' moves. They count as held up only while `is_held` says so.
+    async fn watch_step<T>(
+        &self,
+        inos: &[Ino],
+        is_held: impl Fn() -> bool,
+        step: impl Future<Output = T>,
+    ) -> T {
+        let mut step = pin!(step);
+        loop {
+            let began = self.host.now();
+            if let Ok(outcome) = self.host.timeout(WATCH_EVERY, &mut step).await {
+                return outcome;
+            }
+            if !is_held() {
+                inos.iter().for_each(|ino| self.excuse(*ino, self.host.now() - began));
+            }
+        }
+    }
+
+    /// The same for questions to the cluster.
+    pub async fn unheld<T>(&self, ino: Ino, questions: impl Future<Output = T>) -> T {
+        self.watch_step(&[ino], || false, questions).await
+    }
+
+    /// The same for a step that a thread of ours takes.
+    pub async fn watch_thread<T>(
+        &self,
+        inos: &[Ino],
+        (thread, step): (Watched, impl Future<Output = T>),
+    ) -> T {
+        self.watch_step(inos, || thread.waits_for_lock(), step).await
+    }
+
     /// A round has found nothing more to do. False if there has been news meanwhile.
     pub fn finish_following(&self, ino: Ino) -> bool {
         let Places { followed, changed, .. } = &mut *self.places.borrow_mut();
@@ -206,8 +260,10 @@ impl Caches {
 
     /// Ends once no lookup that has been sent by now can make the kernel drop the directory's name.
     pub async fn lookups_landed(&self, ino: Ino) {
-        self.lookups_answered(ino).await;
-        self.all_landed().await;
+        // Otherwise no reply is to take the name, and a mover need not wait long for other names' callers.
+        let is_safe = || !self.is_endangered(ino);
+        self.watch_step(&[ino], is_safe, self.lookups_answered(ino)).await;
+        self.watch_step(&[ino], || is_safe() || self.has_stuck_caller(), self.all_landed()).await;
     }
 
     /// Ends once no walk that has passed `parent` is yet to be told of the directory's name there. A lookup

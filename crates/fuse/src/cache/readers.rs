@@ -159,14 +159,18 @@ impl Caches {
     /// Ends once every cached read that is under way has settled on its length, but for sleepers.
     pub(super) async fn take_census(&self, ino: Ino, sleepers: Sleepers) -> bool {
         let with_idle = sleepers == Sleepers::Refused || self.is_read_beyond(ino, sleepers);
-        let suspects = loop {
+        let suspects = self.suspects(with_idle).await;
+        self.follow_suspects(ino, suspects, sleepers, with_idle).await
+    }
+
+    pub(super) async fn suspects(&self, with_idle: bool) -> Vec<Suspect> {
+        loop {
             match self.survey_threads.run(move |_| census::suspects(with_idle)).await {
-                Some(Ok(suspects)) => break suspects,
+                Some(Ok(suspects)) => return suspects,
                 // It is short of memory or of descriptors.
                 _ => self.host.sleep(LOOK_EVERY).await,
             }
-        };
-        self.follow_suspects(ino, suspects, sleepers, with_idle).await
+        }
     }
 
     /// The same for the reads of these threads alone.

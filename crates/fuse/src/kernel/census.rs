@@ -3,10 +3,7 @@
 //! Neither need send a request, so any thread of the machine is a [`Suspect`] until it has been seen
 //! elsewhere. Looking can wait for an `execve`, which may be waiting for us, so it is for helper threads.
 
-use std::{
-    io, thread,
-    time::{Duration, Instant},
-};
+use std::{io, thread, time::Duration};
 
 use rustix::{
     fs::CWD,
@@ -60,22 +57,14 @@ pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
     Ok(threads.into_iter().map(Suspect::new).collect())
 }
 
-/// Waits until every step that has passed its check of permissions unasked has been taken. False if that is not known in time.
-pub fn outwait_steps(suspects: &[Suspect], limit: Duration) -> bool {
-    let began = Instant::now();
+/// Those that may have passed a check of permissions unasked, and have yet to take that step.
+pub fn still_in_step(suspects: Vec<Suspect>) -> Vec<Suspect> {
+    let is_in_step = |it: &Suspect| stack::is_put_off_in_step(it.thread);
+    let (mut left, others): (Vec<_>, Vec<_>) = suspects.into_iter().partition(is_in_step);
     // A thread on a CPU shows nothing, and may have been put there just now. So it takes two looks in a row.
-    let mut threads = Vec::from_iter(suspects.iter().map(|it| (it.thread, true)));
-    while began.elapsed() < limit {
-        threads.retain_mut(|(thread, was_in_step)| {
-            let is_in_step = stack::is_put_off_in_step(*thread);
-            std::mem::replace(was_in_step, is_in_step) || is_in_step
-        });
-        if threads.is_empty() {
-            return true;
-        }
-        thread::sleep(LOOK_EVERY);
-    }
-    false
+    thread::sleep(LOOK_EVERY);
+    left.extend(others.into_iter().filter(is_in_step));
+    left
 }
 
 impl Suspect {

@@ -1,11 +1,11 @@
 //! Threads for calls that wait on the kernel, which may in turn be waiting on us, or that copy
 //! a lot into it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::channel::oneshot;
 
-use super::device::Device;
+use super::{device::Device, stack};
 
 /// Each call that is stuck takes a thread. Beyond this many, calls queue.
 const THREADS_MAX: usize = 64;
@@ -15,6 +15,19 @@ const THREADS_MAX: usize = 64;
 pub struct Pool {
     threads: Arc<baton_os::Pool>,
     device: Arc<Device>,
+}
+
+/// Shows why a job has not ended.
+pub struct Watched {
+    thread: Arc<OnceLock<u32>>,
+    threads: Arc<baton_os::Pool>,
+}
+
+impl Watched {
+    /// Otherwise it needs only a processor, or an answer of ours.
+    pub fn waits_for_lock(&self) -> bool {
+        self.thread.get().map_or_else(|| self.threads.is_full(), |it| stack::waits_for_lock(*it))
+    }
 }
 
 impl Pool {
@@ -38,6 +51,19 @@ impl Pool {
         let ((sender, receiver), device) = (oneshot::channel(), self.device.clone());
         self.threads.run(Box::new(move || drop(sender.send(job(&device)))));
         async move { receiver.await.ok() }
+    }
+
+    pub fn run_watched<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Device) -> T + Send + 'static,
+    ) -> (Watched, impl Future<Output = Option<T>> + 'static) {
+        let watched = Watched { thread: Arc::default(), threads: self.threads.clone() };
+        let thread = watched.thread.clone();
+        let outcome = self.run(move |device| {
+            thread.get_or_init(|| rustix::thread::gettid().as_raw_nonzero().get() as u32);
+            job(device)
+        });
+        (watched, outcome)
     }
 
     pub fn is_busy(&self) -> bool {

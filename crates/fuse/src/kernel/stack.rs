@@ -167,6 +167,12 @@ pub fn is_put_off_in_step(thread: u32) -> bool {
     state(thread) == Some('R') && caller::read(thread, "stack").is_some_and(is_there)
 }
 
+/// Whether a thread of ours is asleep in the kernel, and not for a reply. True also if it cannot be seen.
+pub fn waits_for_lock(thread: u32) -> bool {
+    state(thread).is_none_or(|state| state == 'D')
+        && !caller::read(thread, "stack").is_some_and(|it| it.contains(" request_wait_answer"))
+}
+
 fn is_in_step(stack: &str) -> bool {
     let signs = [" link_path_walk", " path_lookupat", " path_openat", " lookup_one", "chdir+"];
     signs.iter().any(|it| stack.contains(it))

@@ -24,7 +24,7 @@ impl Filesystem {
         let Some(occupant) = caches.occupant((to.0, name)).filter(is_other) else {
             return Ok(None);
         };
-        let steps = match self.steps_to(occupant).await {
+        let steps = match caches.unheld(dir.ino, self.steps_to(occupant)).await {
             Err(Errno::STALE) => return Ok(None),
             steps => steps?.unwrap_or_default(),
         };
@@ -44,7 +44,11 @@ impl Filesystem {
         // It leaves first, unless it may be waiting for this one.
         let is_free = goal.is_some_and(|(parent, name)| caches.occupant((parent, &name)).is_none())
             && steps.iter().rev().skip(1).all(|step| !self.must_move(step));
-        caches.start_following(occupant);
+        if is_free {
+            caches.hold_behind(dir.ino, occupant);
+        } else {
+            caches.start_following(occupant);
+        }
         Ok(is_free.then_some(Outcome::Refused))
     }
 

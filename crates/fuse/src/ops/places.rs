@@ -4,7 +4,8 @@
 //! looks the new path up, until that has happened. The mover's rename waits for it.
 //!
 //! That takes locks which any rename here keeps until we answer it, and which other calls can keep for as
-//! long as they like. So following never gives up on a lock, but whoever waits for it does.
+//! long as they like. So following never gives up on a lock, but whoever waits for it does. Nobody gives up
+//! on a following that only lacks a processor, or an answer from the cluster.
 
 use std::{iter::successors, rc::Rc, time::Duration};
 
@@ -131,8 +132,8 @@ impl Filesystem {
         }
         let home = caches.place_of(dir);
         // Our thread will need the root's permissions, and a wait for those is none for the kernel.
-        self.client.stat(Ino::ROOT).await?;
-        let Some(steps) = self.steps_to(ino).await? else { return Ok(false) };
+        caches.unheld(ino, self.client.stat(Ino::ROOT)).await?;
+        let Some(steps) = caches.unheld(ino, self.steps_to(ino)).await? else { return Ok(false) };
         let Some((last @ (attr, name), above)) = steps.split_last() else { return Ok(true) };
         // Otherwise a rename of our own may have overtaken the answers.
         let is_unchanged = || {
@@ -144,7 +145,7 @@ impl Filesystem {
         caches.set_held(ino, true);
         steps.iter().for_each(|(attr, name)| caches.recognise(attr, name));
         if let Some((ancestor, _)) = above.iter().find(|it| self.must_move(it)) {
-            caches.start_following(ancestor.ino);
+            caches.hold_behind(ino, ancestor.ino);
             return Ok(false);
         }
         if self.must_move(last) {
@@ -171,7 +172,7 @@ impl Filesystem {
         // A lookup that was to confirm the old name makes the kernel drop whatever name the directory
         // has by then. `getcwd` fails until that is looked up again.
         caches.lookups_landed(ino).await;
-        let is_found = caches.door.look_up(path_along(&steps)).await;
+        let is_found = caches.watch_thread(&[ino], caches.door.look_up(path_along(&steps))).await;
         Ok(is_found || !steps.iter().any(|step| self.is_in_motion(step)))
     }
 
