@@ -363,7 +363,7 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
         let moves = self.moves(request, places, mode);
-        let notices = self.try_turn(request, &places, &moves).await;
+        let mut notices = self.try_turn(request, &places, &moves).await;
         let leaving = places.iter().take(1 + usize::from(mode == RenameMode::Exchange));
         let leaving = leaving.filter(|_| notices.is_some());
         let own = join_all(leaving.map(|it| self.take_own_notice(request, *it))).await;
@@ -398,6 +398,7 @@ impl Filesystem {
         let dirs = Vec::from_iter(dirs.map(|it| it.ino));
         let mut closure = None;
         if !dirs.is_empty() {
+            notices.iter_mut().for_each(|it| it.committed(&dirs));
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
             // Nothing vouches for those names from `renamed` to `drain`, so await nothing in between.
             let nodes = dirs.iter().map(|it| self.caches.own_node(*it));

@@ -31,16 +31,19 @@ pub(super) struct Given {
     client: Client,
     host: Host,
     unsettled: Vec<(Ino, Lasting)>,
-    mover: Option<Rc<()>>,
+    /// Counts this mount as one that has a turn.
+    pub mover: Option<Rc<()>>,
+    /// The claim under which they were given.
+    pub claim: Option<Box<Given>>,
 }
 
 impl Given {
-    pub fn with(mut self, more: Option<Self>) -> Self {
-        if let Some(mut more) = more {
-            self.unsettled.append(&mut more.unsettled);
-            self.mover = more.mover.take();
+    /// The rename has moved these directories. Once it can no longer be sent back, their notices keep off
+    /// whoever could meet it, as a first try's do. So other moves need not wait until it has been followed.
+    pub fn committed(&mut self, dirs: &[Ino]) {
+        if dirs.iter().all(|dir| self.unsettled.iter().any(|(ino, _)| ino == dir)) {
+            self.claim = None;
         }
-        self
     }
 }
 
@@ -63,6 +66,7 @@ impl Filesystem {
             host: self.host().clone(),
             unsettled: join_all(notices).await,
             mover: (!moves.is_empty()).then(|| self.movers.clone()),
+            claim: None,
         }
     }
 

@@ -111,8 +111,9 @@ impl Filesystem {
         let is_last_try = request.pid == UNKNOWN_THREAD
             || self.caches.retries.borrow().is_second_try(request.pid, places);
         if claim.is_some() || moves.is_empty() || is_last_try {
-            let given = self.give_notices(moves, self.rank()).await;
-            return Some(given.with(claim.map(|(given, _)| given)));
+            let mut given = self.give_notices(moves, self.rank()).await;
+            given.claim = claim.map(|(claim, _)| Box::new(claim));
+            return Some(given);
         }
         let (end, mut given) = (self.host().now() + YIELD_LIMIT, None);
         while self.caches.first_rival(|ino| self.caches.keeps_id(ino)).is_none() {
@@ -198,12 +199,15 @@ impl Filesystem {
             } else if claim.as_ref().is_none_or(|(_, at)| self.host().now() - *at > PUSH_LIMIT / 2)
             {
                 // Others take an old one for a failed mount's.
-                let given = self.give_notices(&[(Ino::ROOT, Ino::default())], rank).await;
+                let mut given = self.give_notices(&[(Ino::ROOT, Ino::default())], rank).await;
+                // While it waits it is nobody's rival. A lookup that waited for its sake would hold up a mover.
+                given.mover = None;
                 claim = Some((given, self.host().now()));
                 continue;
-            } else if let Some((given, _)) =
+            } else if let Some((mut given, _)) =
                 claim.take_if(|_| self.caches.first_rival(|_| true).is_none())
             {
+                given.mover = Some(self.movers.clone());
                 return given;
             }
             self.host().sleep(LOOK_EVERY).await;
