@@ -27,7 +27,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A second try can end in the kernel, of which we hear nothing. So its thread is looked at.
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 /// How long a first try keeps its locks behind claims, before it is sent back to make one itself.
-const YIELD_LIMIT: Duration = Duration::from_millis(250);
+/// A queue of claims that outlasts this feeds itself, and all moves of the cluster then go one at a time.
+const YIELD_LIMIT: Duration = Duration::from_secs(1);
 /// How long a walk waits for its turn. It then goes on as a first try would.
 const CLAIM_LIMIT: Duration = Duration::from_secs(20);
 
