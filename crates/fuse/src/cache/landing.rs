@@ -5,7 +5,7 @@
 //! until its thread asks again, or is seen to have moved on. For that long its lifetimes count as
 //! not having begun.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Time};
 use baton_wire::{
@@ -62,6 +62,8 @@ pub struct InHand {
     /// The directories in which hidden callers have begun changes, each with the number of the last.
     changed_unseen: Map<Node, u64>,
     pub has_seen_hidden_change: bool,
+    /// The directories for which a census is under way, each with the end of its last lifetime.
+    censuses: BTreeSet<(Ino, Time)>,
 }
 
 impl InHand {
@@ -126,16 +128,36 @@ impl Caches {
         let ino = self.ino_of(dir);
         self.expect_more_moves(ino);
         self.end_lifetime(ino).await;
-        if self.has_unseen_users(ino) {
-            let dirs = self.awaiting_census();
-            self.unseen_steps_taken().await;
-            for (dir, until) in dirs {
-                if self.with_inode(dir, |it| it.demand.kept_until) == Some(until) {
-                    self.clear_unseen_users(dir);
-                }
+        if self.has_unseen_users(ino)
+            && let Some(until) = self.with_inode(ino, |it| it.demand.kept_until)
+        {
+            if self.in_hand.borrow_mut().censuses.insert((ino, until)) {
+                self.host.spawn(self.clone().take_census_of_steps((ino, until)));
             }
+            self.progress.until(|| !self.in_hand.borrow().censuses.contains(&(ino, until))).await;
         }
         self.landed_if(|step| step == Some(dir)).await;
+    }
+
+    /// Starts the census that the directory's move will need, so that it overlaps the commit.
+    pub fn prepare_move(self: &Rc<Self>, ino: Ino) {
+        if let Some((parent, _)) = self.place_of(self.own_node(ino)).filter(|_| self.keeps_id(ino))
+        {
+            let caches = self.clone();
+            self.host.spawn(async move { caches.steps_taken(parent).await });
+        }
+    }
+
+    async fn take_census_of_steps(self: Rc<Self>, census: (Ino, Time)) {
+        let dirs = self.awaiting_census();
+        self.unseen_steps_taken().await;
+        for (dir, until) in dirs {
+            if self.with_inode(dir, |it| it.demand.kept_until) == Some(until) {
+                self.clear_unseen_users(dir);
+            }
+        }
+        self.in_hand.borrow_mut().censuses.remove(&census);
+        self.progress.notify();
     }
 
     /// Ends once every thread of the machine has been seen outside a step.

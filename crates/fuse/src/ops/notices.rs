@@ -72,6 +72,7 @@ impl Filesystem {
 
     pub async fn take_notice(self: &Rc<Self>, notice: u64, ino: Ino, to: Ino) {
         if self.caches.add_notice(notice, ino, to) {
+            self.caches.prepare_move(ino);
             let this = self.clone();
             self.host().spawn(async move {
                 let _ = this.host().timeout(NOTICE_LASTS, this.await_fate(notice, ino)).await;
