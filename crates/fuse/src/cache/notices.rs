@@ -10,7 +10,7 @@
 //!
 //! The check is made in the parent's `GETATTR`, so its attributes must have no lifetime meanwhile.
 
-use std::rc::Rc;
+use std::{pin::pin, rc::Rc};
 
 use baton_host::Time;
 use baton_wire::{
@@ -54,7 +54,11 @@ impl OwnNotice<'_> {
             let dir = caches.own_node(*ino);
             caches.nodes.borrow_mut().vouch(dir, (*parent, name));
         }
-        let _ = caches.host.timeout(PUSH_LIMIT, caches.drain_walks(*ino, *parent)).await;
+        let mut drained = pin!(caches.drain_walks(*ino, *parent));
+        // To open the door may take a lock that this rename has.
+        while caches.host.timeout(PUSH_LIMIT, &mut drained).await.is_err() && caches.door.is_held()
+        {
+        }
         caches.nodes.borrow_mut().unvouch_name((*parent, name));
     }
 }
