@@ -29,7 +29,7 @@ so they ask in the real-time class. One that is late all the same is followed li
 | A late reply could land old values beside a newer lifetime (found by reading) | The kernel takes the reply to a create unconditionally, and no notification voids a listing that builds an inode afresh | No lifetime until the maker has moved on, and no end until the listing has landed |
 
 We took that census to be cheap. Beside 5,000 threads on busy cores, publishing by directory renames went from 0.3 s to between 2 and 5 s. So a directory gets no lifetime for a minute after a move out of it,
-and only the first move pays. A census also does for every other directory whose lifetime was over. A thread that is kept from a CPU for over 2 s within its step is not waited for.
+and only the first move pays. A census also does for every other directory whose lifetime was over. Most of that time turned out to be [a queue of movers](bug-k8-timers-and-slow-moves.md#the-slow-moves).
 
 ## A suspend
 

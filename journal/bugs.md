@@ -70,6 +70,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K8](bug-k8-exchanges-and-stalemates.md): exchanges, and two movers that waited for each other
 - [K8](bug-k8-replies-that-took-a-path.md): our own replies took a working directory's path
 - [K8](bug-k8-errors-for-plain-programs.md): the cures gave errors to plain programs, and could freeze a mount
+- [K8](bug-k8-timers-and-slow-moves.md): a slow mount was taken for a kept lock, and moves queued up
 - [K9](bug-k9-zeros-behind-a-starved-appender.md): `sendfile` gave zeros when an appender woke late
 - [K10](bug-k10-crossed-write-backs.md): two nodes with dirty mapped pages stalled for 5 s
 - [K11](bug-k11-old-access-control-list.md): `getxattr` gave an access control list that had been replaced
