@@ -10,7 +10,7 @@ Only the chosen options were built, and nothing was timed.
 | The command, set-uid or with a key that all can read | The first exposes the whole command line to users. With the second, no shard knows who is asking |
 | The node, as a mount | It would open the operator's calls to every mount's connection, and put a handshake with each node on the thread that serves programs |
 | The node, as an operator | A workstation's certificate does not allow it |
-| The node, in a role of its own (chosen) | One more thread. One list in `rpc` confines it, and the handlers stay as they are |
+| The node, in a role of its own (chosen) | One more thread, from the first enquiry on: started at once, it took an idle node from 15 to 16. One list in `rpc` confines it, and the handlers stay as they are |
 
 | Who judges what a user may see | Verdict |
 |---|---|

@@ -158,8 +158,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         let rpc = Rpc::new(host);
         web::start(&rpc, &machine, &config);
         let seeds = config.seeds_for(machine.identity());
-        let _enquiries = enquiry::service::start(&machine, &args.settings.config, seeds.clone())
-            .inspect_err(|error| tracing::warn!(%error, "cannot serve users' commands"));
+        let path = args.settings.config.clone();
+        rpc.host().spawn(enquiry::service::run(machine.clone(), path, seeds.clone()));
         let (orders, obeyed) = mpsc::channel(0);
         let node = Node {
             admin: Admin::new(rpc.clone(), &seeds),

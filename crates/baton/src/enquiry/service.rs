@@ -4,22 +4,22 @@ use std::{
     cell::RefCell,
     io,
     os::{
-        fd::AsRawFd,
+        fd::{AsFd, AsRawFd},
         linux::net::SocketAddrExt,
         unix::net::{self, SocketAddr},
     },
-    path::Path,
+    path::{Path, PathBuf},
     rc::Rc,
     time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
 use baton_host::{Either, race};
-use baton_os::{Machine, RoleThread};
+use baton_os::Machine;
 use baton_rpc::{Rpc, Seed};
 use baton_wire::{Level, Role};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, unix::AsyncFd},
     net::{UnixListener, UnixStream},
     time::{sleep, timeout},
 };
@@ -37,28 +37,27 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 /// `NGROUPS_MAX`.
 const GROUPS_MAX: usize = 65536;
 
-/// The service ends when the result is dropped.
-pub fn start(machine: &Machine, config: &Path, seeds: Vec<Seed>) -> io::Result<RoleThread<()>> {
-    let name = socket_name(config)?;
-    machine.spawn(Role::Onlooker, async move |host| {
-        accept(listen(&name).await, Admin::new(Rpc::new(host), &seeds)).await
-    })
-}
-
-/// The node's last process may still have the name, or a user may have taken it.
-async fn listen(name: &str) -> UnixListener {
-    let bind = || {
-        let listener = net::UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
-        listener.set_nonblocking(true)?;
-        UnixListener::from_std(listener)
-    };
+/// The node's last process may still have the socket's name, or a user may have taken it. So this keeps trying.
+pub async fn run(machine: Machine, config: PathBuf, seeds: Vec<Seed>) {
     loop {
-        match bind() {
-            Ok(listener) => return listener,
-            Err(error) => tracing::debug!(%error, "cannot listen for users' commands yet"),
+        if let Err(error) = listen(&machine, &config, seeds.clone()).await {
+            tracing::debug!(%error, "cannot serve users' commands yet");
         }
         sleep(PAUSE_AFTER_ERROR).await;
     }
+}
+
+/// Most nodes are never asked, so the onlooker's thread starts only with the first connection.
+async fn listen(machine: &Machine, config: &Path, seeds: Vec<Seed>) -> io::Result<()> {
+    let address = SocketAddr::from_abstract_name(socket_name(config)?)?;
+    let listener = net::UnixListener::bind_addr(&address)?;
+    listener.set_nonblocking(true)?;
+    AsyncFd::new(listener.as_fd())?.readable().await?.retain_ready();
+    let role = machine.spawn(Role::Onlooker, async move |host| {
+        accept(UnixListener::from_std(listener)?, Admin::new(Rpc::new(host), &seeds)).await;
+        Ok(())
+    });
+    role?.join().await?
 }
 
 async fn accept(listener: UnixListener, admin: Admin) {
