@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, ensure};
 use baton_host::{Either, race};
 use baton_os::{Credentials, Machine, Rights};
 use baton_rpc::{CouncilLink, Rpc, Seed};
+use baton_usage::Accountant;
 use baton_wire::{
     Call, Role, ShardId, admin::GetMap, council::Led, map::ClusterMap, shard::Refusal,
 };
@@ -90,6 +91,10 @@ impl Target {
 impl Admin {
     pub fn new(rpc: Rpc, seeds: &[Seed]) -> Self {
         Self { council: CouncilLink::new(rpc.clone(), seeds), rpc, seeds: seeds.to_vec() }
+    }
+
+    pub fn accountant(&self) -> Accountant {
+        Accountant::new(self.rpc.clone(), self.council.clone())
     }
 
     /// Asks the council's leader, and gives up if there is none.

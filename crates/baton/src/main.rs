@@ -5,6 +5,7 @@ mod allocator;
 mod carry_on;
 mod config;
 mod dev;
+mod du;
 mod durable;
 mod enquiry;
 mod enrol;
@@ -14,7 +15,9 @@ mod logging;
 mod manual;
 mod members;
 mod node;
+mod paths;
 mod places;
+mod quota;
 mod recover;
 mod restore;
 mod snapshot;
@@ -79,6 +82,11 @@ enum Command {
     Snapshot(snapshot::Verb),
     /// Bring a file or a directory back from a snapshot
     Restore(restore::Args),
+    /// Show what takes the space, by directory and by owner
+    Du(du::Args),
+    /// Limit the bytes and files below a directory
+    #[command(subcommand)]
+    Quota(quota::Verb),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
     /// Copy files and trees like `cp -r`, many files at a time
@@ -130,6 +138,8 @@ fn main() -> ExitCode {
         Command::Recover(args) => recover::run(&args),
         Command::Snapshot(verb) => snapshot::run(&verb),
         Command::Restore(args) => restore::run(&args),
+        Command::Du(args) => du::run(&args),
+        Command::Quota(verb) => quota::run(&verb),
         Command::Import(args) => tree::import::run(&args),
         Command::Cp(args) => tree::cp::run(&args),
         Command::Rm(args) => tree::rm::run(&args),

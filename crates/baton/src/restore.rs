@@ -1,17 +1,12 @@
 //! `baton restore`.
 
-use std::{
-    fs,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
-    path::{Component, Path, PathBuf, absolute},
-    process::ExitCode,
-};
+use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result, ensure};
-use baton_wire::{Ino, fs::Name, printable};
+use anyhow::{Context, Result};
+use baton_wire::{fs::Name, printable};
 use indicatif::{HumanBytes, HumanCount};
 
-use crate::{admin::Target, dev::mounts, snapshot, typed};
+use crate::{admin::Target, paths::names_of, snapshot, typed};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -54,38 +49,4 @@ pub fn run(Args { target, path, from, to }: &Args) -> Result<ExitCode> {
 
 fn in_tree(way: &[Name]) -> String {
     way.iter().fold("<tree>".into(), |path, name| format!("{path}/{}", printable(&name.0)))
-}
-
-/// The way from the tree's root.
-fn names_of(path: &Path) -> Result<Vec<Name>> {
-    let within = within_mount(&absolute(path)?)?.unwrap_or_else(|| path.into());
-    let parts =
-        within.components().filter(|it| !matches!(it, Component::RootDir | Component::CurDir));
-    let names: Result<_, _> = parts.map(|part| Name::new(part.as_os_str().as_bytes())).collect();
-    names.with_context(|| format!("{} is no path in the tree", path.display()))
-}
-
-/// Links are followed as far as the path still exists, but for its last name.
-fn within_mount(path: &Path) -> Result<Option<PathBuf>> {
-    let mut ancestors = path.ancestors().skip(usize::from(path.is_symlink()));
-    let Some((existing, real)) = ancestors.find_map(|it| Some((it, it.canonicalize().ok()?)))
-    else {
-        return Ok(None);
-    };
-    let device = fs::metadata(&real)?.dev();
-    ensure!(
-        !mounts::is_snapshot(device)?,
-        "{} is on a mount of snapshots; give the path in the live tree",
-        path.display()
-    );
-    if !mounts::is_baton(device)? {
-        return Ok(None);
-    }
-    let is_root = |dir: &&Path| {
-        fs::metadata(dir).is_ok_and(|it| (it.dev(), it.ino()) == (device, Ino::ROOT.0))
-    };
-    let root = real.ancestors().find(is_root);
-    let root =
-        root.context("only a part of the tree is mounted there; use the node's own mount")?;
-    Ok(Some(real.strip_prefix(root)?.join(path.strip_prefix(existing)?)))
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 
 pub use self::{
     endpoint::Endpoint,
-    size::{GIB, MIB, Size, mib_per_second},
+    size::{GIB, Limit, MIB, Size, mib_per_second},
 };
 
 /// A byte order mark chooses the encoding. Bytes that are no text become U+FFFD, which no value may have.

@@ -4,7 +4,7 @@ mod common;
 
 use std::{ops::Deref, process::Command, time::Duration};
 
-use common::{Cluster, small::Small, within};
+use common::{Cluster, REFUSED, small::Small, within};
 
 /// Every kind of file, in `mnt/0/show`.
 const FILL: &str = "
@@ -17,20 +17,14 @@ const FILL: &str = "
     (cd many && seq 600 | xargs touch)
     cd ../../..";
 
-/// Shell functions: all that can be seen of a tree, a command that must fail with some words, and an artist.
+/// Shell functions: all that can be seen of a tree, and an artist.
 const HELPERS: &str = r#"
-    export LC_ALL=C
     describe() (
         cd "$1"
         find . -printf '%p %y %m %U %G %n %s %T@ %l\n' | sort
         find . -type f -exec sha256sum {} + | sort
         getfattr -d shots/b/scene
     )
-    refused() {
-        local words=$1 said; shift
-        if said=$("$@" 2>&1); then echo "$* succeeded" >&2; return 1; fi
-        grep -qF -- "$words" <<< "$said" || { echo "$* said: $said" >&2; return 1; }
-    }
     artist() { setpriv --reuid 1234 --regid 1234 --clear-groups "$@"; }"#;
 
 /// Unmounts the snapshots in the cluster's directory when it is dropped.
@@ -39,7 +33,7 @@ struct Studio<'a>(&'a Cluster);
 impl Studio<'_> {
     #[track_caller]
     fn sh(&self, script: &str) -> String {
-        self.0.sh(&format!("{HELPERS}\n{script}"))
+        self.0.sh(&format!("{REFUSED}{HELPERS}\n{script}"))
     }
 
     fn pinned_bytes(&self) -> u64 {

@@ -1,11 +1,13 @@
 //! Attributes, extended attributes and symlink targets.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use baton_host::Time;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, CAPABILITIES, Data, Kind, SetAttr, XattrMode},
+    map::Quota,
+    quota::Headroom,
     shard::{Answer, Change, Detail, Query},
 };
 use bytes::Bytes;
@@ -19,6 +21,7 @@ use crate::{
 
 /// More walks than a task's own changes take, between one and the next.
 const FREQUENT_WALKS: u32 = 32;
+const HEADROOM_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Looks at an inode that is cached under a token, if the window is open.
@@ -121,6 +124,20 @@ impl Client {
             }
         }
         attr
+    }
+
+    /// What the quotas over a file, or over a directory's contents, have left. `None` if the shard does not
+    /// say so soon, since programs call `statfs` to learn whether the mount is alive.
+    pub async fn headroom(&self, ino: Ino) -> Option<Headroom> {
+        let may_cover = |quota: &Quota| ino != Ino::ROOT || quota.top == ino;
+        if !self.0.map.get().quotas.values().any(may_cover) {
+            return None;
+        }
+        let asking = self.ask(ino.shard(), Query::Headroom { ino });
+        match self.0.host.timeout(HEADROOM_PATIENCE, asking).await.ok()?.ok()?.outcome {
+            Ok(Detail::Headroom(headroom)) => Some(headroom),
+            _ => None,
+        }
     }
 
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {

@@ -8,6 +8,7 @@
 //! A survey remembers directories and chunks, but of the files only those that an earlier one found
 //! suspicious. So a flaw in a file takes one more survey, to begin with.
 
+mod accounts;
 mod catalogue;
 mod copies;
 mod namespace;
@@ -95,6 +96,7 @@ pub async fn check(
     let checker = Checker { rpc, council, options, progress };
     let mut report = checker.survey().await?.into_report();
     checker.compare_replicas(&mut report).await?;
+    checker.audit_accounts(&mut report).await?;
     Ok(report)
 }
 

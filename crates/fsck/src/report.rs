@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use baton_wire::{Ino, NodeId, ShardId};
+use baton_wire::{Ino, NodeId, ShardId, quota::Amount};
 use serde::Serialize;
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -101,6 +101,13 @@ pub enum Problem {
         index: u64,
         nodes: Vec<NodeId>,
     },
+    /// A shard's count for the quota on this directory is not what its inodes add up to.
+    Miscounted {
+        ino: Ino,
+        shard: ShardId,
+        recorded: Amount,
+        counted: Amount,
+    },
     /// A repair has dropped this name, since its inode is gone.
     LostInode {
         path: String,
@@ -165,6 +172,12 @@ impl fmt::Display for Problem {
             Self::Leak { node, bytes } => {
                 write!(f, "node {node}: keeps {bytes} bytes that nothing has named for a long time")
             }
+            Self::Miscounted { ino, shard, recorded, counted } => write!(
+                f,
+                "shard {shard}: counts {} bytes in {} files for the quota on inode {ino}, but has {} \
+                 in {}; remove that quota, and set it again",
+                recorded.bytes, recorded.files, counted.bytes, counted.files
+            ),
             Self::StoreUnreachable { node } => write!(f, "node {node}: its store does not answer"),
             Self::MetadataUnverified { node } => {
                 write!(f, "node {node}: its metadata is damaged, or it has stopped; see its log")

@@ -324,7 +324,7 @@ impl Filesystem {
             Op::TestLock(args) => Box::pin(self.test_lock(request, &args)).await,
             Op::Lock { args, wait } => Box::pin(self.lock(request, &args, wait)).await,
             Op::SyncAll => Box::pin(self.client.sync_all()).await.and_then(|()| self.done(request)),
-            Op::Statfs => self.statfs(request),
+            Op::Statfs => Box::pin(self.statfs(request)).await,
             Op::Nothing => self.done(request),
             Op::Init { .. } => Err(Errno::INVAL),
         }

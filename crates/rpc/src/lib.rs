@@ -2,6 +2,7 @@
 
 mod council;
 mod endpoint;
+mod leader;
 mod map;
 mod ration;
 mod traffic;

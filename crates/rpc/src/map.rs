@@ -58,6 +58,10 @@ impl MapWatch {
         self.0.map.borrow()
     }
 
+    pub(crate) fn rpc(&self) -> &Rpc {
+        &self.0.rpc
+    }
+
     pub fn council(&self) -> &CouncilLink {
         &self.0.council
     }

@@ -1,7 +1,7 @@
 //! What shard roles ask of each other, mostly to carry out transactions.
 
 use baton_wire::{
-    Ino, SessionId, ShardId, call, cast,
+    Ino, ProjectId, SessionId, ShardId, call, cast,
     fs::Name,
     shard::{Answer, Detour, Refusal},
 };
@@ -104,3 +104,13 @@ cast!(620, Cramped);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relayed(pub Detour);
 call!(605, Shard, Relayed => Result<Answer, Refusal>);
+
+/// Has an inode join the project of a directory, if it still has this name there. The receiver sights
+/// that for itself, so a late copy does no harm. Gives the inode's project afterwards, if it exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inherit {
+    pub dir: Ino,
+    pub name: Name,
+    pub ino: Ino,
+}
+call!(606, Shard, Inherit => Result<Option<ProjectId>, Refusal>);

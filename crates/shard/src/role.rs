@@ -12,9 +12,10 @@ use baton_host::{Either, Host, Signal, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Call, NodeId, ReplicaId, Role, ShardId,
-    audit::{Digest, Explain, GetBusy, Locate, Scan, VerifyMetadata},
+    audit::{Digest, Explain, GetBusy, Locate, Scan, SumDirectory, SumFiles, VerifyMetadata},
     council::{DiskFailed, OnProbation, Pulse},
     map::{ClusterMap, ShardInfo},
+    quota::{AuditAccounts, GetAccounts},
     recovery::{ListRemains, Mend},
     restore::{MakeClone, MakeGraft},
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
@@ -28,7 +29,7 @@ use crate::{
     Config, Error,
     fitness::Fitness,
     leader::{Leader, Surroundings},
-    peer::{Finish, Offer, Propose, Relayed, Resolve, Sight},
+    peer::{Finish, Inherit, Offer, Propose, Relayed, Resolve, Sight},
     relay,
     replica::Replica,
     room::Room,
@@ -180,6 +181,14 @@ impl ShardRole {
         self.route(move |from, p: &Propose| is(Role::Shard, from, p.shard), Leader::prepare);
         self.route(move |from, f: &Finish| is(Role::Shard, from, f.shard), Leader::finish);
         self.route(move |f, r: &Resolve| is(Role::Shard, f, r.txn.coordinator), Leader::resolve);
+        self.route(move |f, i: &Inherit| is(Role::Shard, f, i.ino.shard()), Leader::inherit);
+        self.route(move |f, g: &GetAccounts| is(Role::Admin, f, g.shard), Leader::get_accounts);
+        self.route(move |f, a: &AuditAccounts| is(Role::Admin, f, a.shard), Leader::audit_accounts);
+        self.route(
+            move |f, s: &SumDirectory| is(Role::Admin, f, s.dir.shard()),
+            Leader::sum_directory,
+        );
+        self.route(move |f, s: &SumFiles| is(Role::Admin, f, s.shard), Leader::sum_files);
         self.route(move |f, e: &Explain| is(Role::Admin, f, e.ino.shard()), Leader::explain);
         self.route(move |f, l: &Locate| is(Role::Admin, f, l.ino.shard()), Leader::locate);
         self.route(move |from, b: &GetBusy| is(Role::Admin, from, b.shard), Leader::busy);
@@ -210,6 +219,7 @@ impl ShardRole {
         relay::serve::<Propose>(&rpc);
         relay::serve::<Finish>(&rpc);
         relay::serve::<Resolve>(&rpc);
+        relay::serve::<Inherit>(&rpc);
         relay::serve::<Recall>(&rpc);
         relay::serve::<RecallWrite>(&rpc);
         relay::serve::<Refresh>(&rpc);

@@ -13,6 +13,7 @@ use baton_council::{Founder, Succession, recover::Recovery};
 use baton_host::{Either, Host, race};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_snapshot::Reader;
+use baton_usage::Accountant;
 use baton_wire::{
     Call, NodeId, Role,
     admin::{Abandon, CarryOn, Denied, GetMap, GetStatus, Safety, Status},
@@ -326,6 +327,10 @@ impl Cluster {
             Reader::for_command(rpc.clone(), CouncilLink::new(rpc, &self.seeds), &map, 0)
         };
         self.reader.get_or_init(start).afresh()
+    }
+
+    pub fn accountant(&self) -> Accountant {
+        Accountant::new(self.operator().clone(), self.council.clone())
     }
 
     pub async fn has_any_session_expired(&self) -> bool {

@@ -18,16 +18,11 @@ use baton_wire::{
     map::{ClusterMap, MapUpdate},
     shard::Refusal,
     snapshot::{Child, Part, Past, ReadPast},
-    timing::{HOLD, PATIENCE},
 };
 pub use diff::Removed;
 pub use restore::{NotRestored, Restored};
 pub use take::NotTaken;
 
-const RETRY_AFTER: Duration = Duration::from_millis(25);
-/// How long a leader has for its first answer. It doubles after each silence, for the sake of slow links.
-const TIMEOUT_MIN: Duration = HOLD.saturating_mul(3);
-const TIMEOUT_MAX: Duration = Duration::from_secs(4);
 const FETCH_MAP_EVERY: Duration = Duration::from_secs(5);
 
 /// An inode as one snapshot has it.
@@ -139,26 +134,9 @@ impl Reader {
     where
         C: Call<Reply = Result<T, Refusal>>,
     {
-        let (deadline, mut timeout) = (self.host().now() + PATIENCE, TIMEOUT_MIN);
-        let mut next = self.map.guess_leader(shard, None);
-        while self.host().now() < deadline {
-            let reply = match next {
-                Some(node) => self.rpc.call(node, request, timeout).await.ok(),
-                None => None,
-            };
-            next = match reply {
-                Some(Ok(answer)) => return Ok(answer),
-                Some(Err(Refusal::Working | Refusal::Advancing)) => continue,
-                Some(Err(Refusal::NotLeader(Some(hint)))) => Some(hint),
-                Some(Err(_)) => self.map.guess_leader(shard, next),
-                None => {
-                    timeout = TIMEOUT_MAX.min(timeout * 2);
-                    self.map.guess_leader(shard, next)
-                }
-            };
-            self.host().sleep(RETRY_AFTER).await;
-        }
-        tracing::warn!(%shard, "EIO: a shard does not answer for a snapshot");
-        Err(Errno::IO)
+        self.map.ask_leader(shard, request).await.ok_or_else(|| {
+            tracing::warn!(%shard, "EIO: a shard does not answer for a snapshot");
+            Errno::IO
+        })
     }
 }

@@ -1,6 +1,6 @@
-//! What `baton fsck`, `explain` and `top` ask of shards. Nothing here changes anything or grants a token.
+//! What `baton fsck`, `du`, `explain` and `top` ask of shards. Nothing here changes anything or grants a token.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Ino, SessionId, ShardId, Since, TrioId, call,
     fs::{Attr, ChunkRef, Entry, Lock, Name},
+    quota::Amount,
     shard::Refusal,
 };
 
@@ -131,6 +132,39 @@ pub struct Permissions {
     pub mode: u16,
     /// The access control list as Linux presents it, if it says more than the mode.
     pub acl: Option<Bytes>,
+}
+
+/// The most inodes that one request adds up, so that it holds up others briefly.
+pub const SUM_MAX: usize = 1024;
+
+/// From level 7: adds up what the next names after this cookie mean.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SumDirectory {
+    pub dir: Ino,
+    pub after: u64,
+}
+call!(282, Shard, SumDirectory => Result<Summed, Refusal>);
+
+/// Adds up files that were [`elsewhere`](Summed::elsewhere).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SumFiles {
+    pub shard: ShardId,
+    pub inos: Vec<Ino>,
+}
+call!(283, Shard, SumFiles => Result<Summed, Refusal>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summed {
+    /// On the first page, the directory's own.
+    pub owner: Option<u32>,
+    /// What each user's files take, apart from those in the lists below.
+    pub owners: BTreeMap<u32, Amount>,
+    /// The files with several names, and their owners.
+    pub linked: Vec<(Ino, u32, Amount)>,
+    pub directories: Vec<(Name, Ino)>,
+    /// The files of other shards.
+    pub elsewhere: Vec<Ino>,
+    pub next: Option<u64>,
 }
 
 /// Asks a shard's leader what it is busy with. It counts only while it is being asked, so the first

@@ -9,6 +9,7 @@ use crate::{
         Attr, Caller, Data, Entry, Extent, Lock, Name, NewInode, RenameMode, SetAttr, Strip, Times,
         Timestamp, XattrMode,
     },
+    quota::Headroom,
     times::Written,
     token::WriteToken,
 };
@@ -175,4 +176,6 @@ pub enum Detail {
     GrantedEarly,
     /// Those files of a keep-alive that have no name.
     Orphans(Vec<Ino>),
+    /// What the quotas that cover a file, or the contents of a directory, have left.
+    Headroom(Headroom),
 }

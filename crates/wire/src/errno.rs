@@ -14,6 +14,7 @@ impl Errno {
     pub const AGAIN: Self = Self(libc::EAGAIN);
     pub const BADF: Self = Self(libc::EBADF);
     pub const BUSY: Self = Self(libc::EBUSY);
+    pub const DQUOT: Self = Self(libc::EDQUOT);
     pub const EXIST: Self = Self(libc::EEXIST);
     pub const FBIG: Self = Self(libc::EFBIG);
     pub const INTR: Self = Self(libc::EINTR);
@@ -37,6 +38,7 @@ impl Errno {
     pub const RANGE: Self = Self(libc::ERANGE);
     pub const ROFS: Self = Self(libc::EROFS);
     pub const STALE: Self = Self(libc::ESTALE);
+    pub const XDEV: Self = Self(libc::EXDEV);
 }
 
 impl fmt::Display for Errno {

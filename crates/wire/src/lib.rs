@@ -18,6 +18,7 @@ mod level;
 pub mod limits;
 pub mod map;
 mod printable;
+pub mod quota;
 pub mod recovery;
 pub mod restore;
 pub mod shard;

@@ -76,6 +76,7 @@ impl Limits {
             | Query::Close { .. }
             | Query::List { .. }
             | Query::Xattrs { .. }
+            | Query::Headroom { .. }
             | Query::TestLock { .. }
             | Query::AwaitLock { .. }
             | Query::AwaitOwner { .. }

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Level, Life, NodeId, ProjectId, ReplicaId, Role, SessionId, ShardId, Since, TrioId,
+    Address, Ino, Level, Life, NodeId, ProjectId, ReplicaId, Role, SessionId, ShardId, Since,
+    TrioId,
     fs::{ChunkRef, Timestamp},
     limits::Limits,
     snapshot::Schedule,
@@ -42,8 +43,8 @@ pub struct ClusterMap {
     pub snapshots: BTreeMap<u64, Snapshot>,
     #[serde(with = "Since::<7>")]
     pub schedule: Schedule,
-    // This release keeps and passes on the rest, but neither sets them nor acts on them.
     pub quotas: BTreeMap<ProjectId, Quota>,
+    // This release keeps and passes on the rest, but neither sets them nor acts on them.
     /// In place of [`WINDOW`](crate::timing::WINDOW).
     pub window: Option<Duration>,
     /// The highest number of a node that has been forgotten. A [transient](crate::transient) one up to here
@@ -69,7 +70,11 @@ pub struct Snapshot {
 pub struct Quota {
     pub bytes: Option<u64>,
     pub files: Option<u64>,
+    /// Never set: each shard judges that for itself.
     pub is_exceeded: bool,
+    /// The directory whose contents it limits.
+    #[serde(with = "Since::<7>")]
+    pub top: Ino,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -108,6 +108,8 @@ pub enum Query {
     /// From level 7: `Enter`, for a directory that no program has asked for yet. It gives `EAGAIN`
     /// rather than recall, log or wait for anything, or grant what is likely to be recalled soon.
     Prefetch { dir: Ino },
+    /// From level 7: gives [`Detail::Headroom`].
+    Headroom { ino: Ino },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

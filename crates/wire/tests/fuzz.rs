@@ -7,7 +7,7 @@ use baton_wire::{
     council, encode,
     fs::ChunkRef,
     map::{ClusterMap, MapChange, MapUpdate},
-    recovery, restore, shard, snapshot, store, token, transient,
+    quota, recovery, restore, shard, snapshot, store, token, transient,
 };
 
 #[test]
@@ -32,6 +32,9 @@ fn fuzz_messages() {
         calls!(bytes => snapshot::TakeSnapshot, snapshot::DropSnapshot, snapshot::SetSchedule,
             snapshot::ReportPinned, snapshot::AwaitSnapshot, snapshot::ReadPast);
         calls!(bytes => snapshot::ListChanged, restore::MakeClone, restore::MakeGraft);
+        calls!(bytes => quota::SetQuota, quota::RemoveQuota, quota::ShareAccounts);
+        calls!(bytes => quota::GetAccounts, quota::AuditAccounts);
+        calls!(bytes => audit::SumDirectory, audit::SumFiles);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver, store::Attest,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);

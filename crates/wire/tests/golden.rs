@@ -2,7 +2,7 @@
 
 use baton_golden::{calls, check_messages, types};
 use baton_wire::{
-    activity, admin, audit, council, map, recovery, restore, shard, snapshot, store, token,
+    activity, admin, audit, council, map, quota, recovery, restore, shard, snapshot, store, token,
     transient,
 };
 
@@ -44,6 +44,13 @@ fn golden_public_messages() {
         council::Relay,
         council::Leave,
         council::ResignCouncil,
+        quota::SetQuota,
+        quota::RemoveQuota,
+        quota::ShareAccounts,
+        quota::GetAccounts,
+        quota::AuditAccounts,
+        audit::SumDirectory,
+        audit::SumFiles,
         recovery::ListRemains,
         recovery::Mend,
         recovery::Repaired,

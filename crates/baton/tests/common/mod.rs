@@ -24,6 +24,15 @@ use std::{
 
 use tempfile::TempDir;
 
+/// A shell function, for a command that must fail with some words.
+pub const REFUSED: &str = r#"
+    export LC_ALL=C
+    refused() {
+        local words=$1 said; shift
+        if said=$("$@" 2>&1); then echo "$* succeeded" >&2; return 1; fi
+        grep -qF -- "$words" <<< "$said" || { echo "$* said: $said" >&2; return 1; }
+    }"#;
+
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 
 /// After this the cluster is taken down, which fails any call that is stuck on its mounts.

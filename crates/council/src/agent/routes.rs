@@ -89,6 +89,9 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::drop_snapshot);
         routes.add(&[Role::Admin], Leader::set_schedule);
         routes.add(&[Role::Shard], Leader::report_pinned);
+        routes.add(&[Role::Admin], Leader::set_quota);
+        routes.add(&[Role::Admin], Leader::remove_quota);
+        routes.add(&[Role::Shard], Leader::share_accounts);
 
         let routes = Rc::new(routes);
         let relayer = routes.clone();

@@ -8,6 +8,7 @@ mod crash_loops;
 mod duties;
 mod levels;
 mod members;
+mod quotas;
 mod recovery;
 mod sessions;
 mod snapshots;
@@ -58,6 +59,7 @@ pub struct Leader {
     usage: Cell<Usage>,
     progress: RefCell<Progress>,
     pinned: snapshots::Pinned,
+    books: RefCell<quotas::Books>,
     /// The read-index that requests are gathering for, until it is taken.
     gathering: Rc<Cell<Option<ReadIndex>>>,
     /// Notices up to this version have settled for every session.
@@ -95,6 +97,7 @@ impl Leader {
             usage,
             progress,
             pinned: Default::default(),
+            books: RefCell::default(),
             gathering,
             settled,
             nearly_settled: Cell::new(None),

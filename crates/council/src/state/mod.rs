@@ -6,6 +6,7 @@
 mod ledger;
 mod nodes;
 mod placement;
+mod quotas;
 mod recovery;
 mod requests;
 mod sessions;
@@ -19,10 +20,10 @@ use std::cell::{Ref, RefCell};
 use baton_consensus::{Machine, Table};
 use baton_host::Signal;
 use baton_wire::{
-    Level, NodeId, ReplicaId, SessionId, ShardId, TrioId,
+    Level, NodeId, ProjectId, ReplicaId, SessionId, ShardId, TrioId,
     admin::Denied,
     limits::Limits,
-    map::{MapChange, Snapshot, Standing, VOTERS},
+    map::{MapChange, Quota, Snapshot, Standing, VOTERS},
     snapshot::Schedule,
 };
 #[cfg(test)]
@@ -88,6 +89,11 @@ pub enum Command {
     },
     /// Drops those of these transient mounts that have no session, and whose last expiry has settled.
     Forget(Vec<NodeId>),
+    SetQuota {
+        was: Option<Quota>,
+        quota: Quota,
+    },
+    RemoveQuota(ProjectId),
 }
 
 /// One decision of the planner.
@@ -211,6 +217,8 @@ impl Writer<'_> {
             Command::TakeSnapshot(snapshot) => self.take_snapshot(snapshot),
             Command::DropSnapshots(numbers) => self.drop_snapshots(&numbers),
             Command::SetSchedule(schedule) => self.change(MapChange::Schedule(schedule)),
+            Command::SetQuota { was, quota } => self.set_quota(was, quota),
+            Command::RemoveQuota(project) => self.remove_quota(project),
             Command::Abandon(nodes) => self.abandon(&nodes),
             Command::MarkWrittenOff(trios) => {
                 trios.into_iter().for_each(|trio| self.mark_written_off(trio));

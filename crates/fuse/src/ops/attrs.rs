@@ -248,15 +248,22 @@ impl Filesystem {
     }
 
     /// Inodes come from no fixed table, so a block's worth of space is reported as one.
-    pub(super) fn statfs(&self, request: &Request) -> Result {
+    pub(super) async fn statfs(&self, request: &Request) -> Result {
         let usage = self.client.usage();
-        let (blocks, free) = (usage.total / STATFS_BLOCK, usage.free / STATFS_BLOCK);
+        let quotas = self.client.headroom(request.ino).await.unwrap_or_default();
+        let (total, free) = quotas
+            .bytes
+            .map_or((usage.total, usage.free), |it| (it.limit, it.free.min(usage.free)));
+        // `df` takes a file system with no blocks for a dummy.
+        let total = if quotas.bytes.is_some() { total.max(STATFS_BLOCK) } else { total };
+        let (blocks, free) = (total / STATFS_BLOCK, free / STATFS_BLOCK);
+        let (files, files_free) = quotas.files.map_or((blocks, free), |it| (it.limit, it.free));
         let statfs = abi::StatfsOut {
             blocks,
             free,
             available: free,
-            files: blocks,
-            files_free: free,
+            files,
+            files_free,
             block_size: STATFS_BLOCK as u32,
             fragment_size: STATFS_BLOCK as u32,
             name_max: NAME_MAX as u32,

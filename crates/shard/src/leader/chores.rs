@@ -65,6 +65,8 @@ impl Leader {
         self.spawn(self.clone().chase_intents());
         self.spawn(self.clone().prune_snapshots());
         self.spawn(self.clone().report_pinned());
+        self.spawn(self.clone().follow_quotas());
+        self.spawn(self.clone().finish_recounts());
         self.spawn(self.clone().tidy());
         self.spawn(self.clone().mark_calm());
         self.spawn(self.clone().hand_over());

@@ -1,5 +1,6 @@
 //! A shard's leader for one term. All that it keeps is in memory, and ends with the term.
 
+mod accounts;
 mod activity;
 mod audit;
 mod calm;
@@ -15,11 +16,14 @@ mod pages;
 mod participant;
 mod pushes;
 mod query;
+mod quotas;
 mod recall;
+mod recounts;
 mod restores;
 mod snapshots;
 mod steering;
 mod submit;
+mod sums;
 mod tokens;
 mod waits;
 mod watchers;
@@ -98,6 +102,7 @@ pub struct Leader {
     transactions: Transactions,
     suspects: Suspects,
     restores: restores::Restores,
+    quotas: accounts::Quotas,
     activity: Activity,
     /// Until then no later leader relies on this one's promises.
     confirmed_until: Cell<Time>,
@@ -175,6 +180,7 @@ impl Leader {
             transactions: Transactions::default(),
             suspects: Suspects::default(),
             restores: Default::default(),
+            quotas: Default::default(),
             activity: Activity::default(),
             confirmed_until: Cell::default(),
             calm_marked_at: Cell::default(),
@@ -199,6 +205,7 @@ impl Leader {
         leader.spawn(leader.clone().take_office());
         leader.spawn(leader.clone().find_straggler());
         leader.spawn(leader.clone().follow_expiries());
+        leader.spawn(leader.clone().share_accounts());
         leader.spawn(leader.clone().steer());
         leader.spawn(leader.clone().report_seats());
         leader
@@ -311,6 +318,9 @@ impl Leader {
         outcome.freed.iter().for_each(|ino| self.inode_waits.notify(ino));
         self.known_queues.borrow_mut().note_served(&outcome.served);
         outcome.served.iter().for_each(|ticket| self.ticket_waits.notify(ticket));
+        if outcome.recharged {
+            self.quotas.report_soon();
+        }
         if outcome.left_cut {
             self.may_have_cuts.set(true);
             self.cut_left.notify();

@@ -36,8 +36,7 @@ impl Leader {
                 None => inode.claimed,
             });
             if !is_in_doubt {
-                let entry = name.and_then(|name| self.records().entry(ino, &name));
-                let sighting = Sighting { attr: inode.map(|inode| inode.attr), entry };
+                let sighting = Sighting::of(self.records(), inode, name.as_ref());
                 return Ok(Sighted { sighting, expiry: self.records().expiries().fenced });
             }
             self.await_claims(ino).await;

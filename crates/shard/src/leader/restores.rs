@@ -74,12 +74,16 @@ impl Leader {
         let sender = Sender { session: NOBODY, keeps: Keeps::Nothing, searches: None };
         let (mut pins, mut coordinator) = (self.pins(), Coordinator::new(&self));
         let (mut order, deadline) = (as_link(&graft), self.host().now() + PATIENCE);
+        let is_over_quota = self.is_graft_over_quota(&graft).await?;
         while !self.map.is_cut_off() && self.host().now() < deadline {
             self.check()?;
             let mut draft = self.rehearsal();
             let stall = match verdict(clones::run_graft(&mut draft, &graft, &order.evidence)) {
                 Ok(outcome) if outcome.is_err() || draft.footprint.changed.is_empty() => {
                     return self.confirm().await.map(|()| outcome);
+                }
+                Ok(_) | Err(Stall::Prepare(_)) if is_over_quota => {
+                    return self.confirm().await.map(|()| Err(Errno::DQUOT));
                 }
                 rehearsed => rehearsed.err(),
             };

@@ -48,6 +48,9 @@ impl Leader {
 
     async fn carry_out(self: Rc<Self>, submit: Submit) -> Result<Receipt, Refusal> {
         let mut order = self.order_for(submit);
+        if self.has_quotas() {
+            Box::pin(self.judge_by_quotas(&mut order)).await?;
+        }
         let sender = Sender::keeping_all(order.session);
         let deadline = self.host().now() + PATIENCE;
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
@@ -153,7 +156,8 @@ impl Leader {
         match order.change {
             Change::Acquire { ino }
                 if !self.heat.borrow().favours_buffering(ino, self.host().now())
-                    || self.records().other_owner(ino, order.session).is_some() =>
+                    || self.records().other_owner(ino, order.session).is_some()
+                    || self.is_near_quota(ino) =>
             {
                 let subjects = vec![Token::Inode(ino)];
                 Some(Receipt { outcome: Ok(Detail::Acquired(None)), subjects })

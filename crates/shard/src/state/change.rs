@@ -2,7 +2,7 @@
 
 use baton_wire::{
     Errno, Ino, ProjectId, SessionId, ShardId, Since,
-    fs::{Attr, Data, Entry, Kind, Timestamp},
+    fs::{Attr, Data, Entry, Kind, Name, Timestamp},
     shard::{Change, Detail, ticket},
     times::advance,
     token::{Token, WriteToken},
@@ -12,10 +12,12 @@ use serde::{Deserialize, Serialize};
 use super::{
     attributes, content,
     draft::{Draft, Footprint, Halt, Stall, verdict},
+    inode::Inode,
     intents::Prepared,
     locks, namespace,
     owners::{self, Yielded},
     promises::{self, Promises},
+    records::Records,
     sessions::{self, receipt_key},
 };
 
@@ -52,9 +54,12 @@ pub struct Evidence {
     /// What the owner of the file's pages has given up for this change.
     #[serde(with = "Since::<6>")]
     pub yielded: Option<Yielded>,
-    /// Reserved for those of the change's projects that the map shows to be over their quotas.
+    /// The projects whose quotas have no room for the change.
     #[serde(with = "Since::<6>")]
     pub over_quota: Vec<ProjectId>,
+    /// It is a link whose file and directory are under different quotas.
+    #[serde(with = "Since::<7>")]
+    pub crosses_quotas: bool,
 }
 
 /// A look at an inode on another shard. Nothing is held, so the prepare checks it again.
@@ -62,6 +67,18 @@ pub struct Evidence {
 pub struct Sighting {
     pub attr: Option<Attr>,
     pub entry: Option<Entry>,
+    /// That of a file, or of what is in a directory.
+    #[serde(with = "Since::<7>")]
+    pub project: ProjectId,
+}
+
+impl Sighting {
+    pub fn of(records: Records, inode: Option<Inode>, name: Option<&Name>) -> Self {
+        let project = inode.as_ref().map_or(ProjectId::NONE, Inode::inner_project);
+        let attr = inode.map(|inode| inode.attr);
+        let entry = attr.zip(name).and_then(|(dir, name)| records.entry(dir.ino, name));
+        Self { attr, entry, project }
+    }
 }
 
 /// A rename's two directories, each followed by its ancestors. They are read under the lock on
@@ -133,6 +150,12 @@ pub fn run(draft: &mut Draft, order: &Order) -> Result<Result<Detail, Errno>, St
     let mut outcome = verdict(dispatch(draft, order))?;
     if order.evidence.is_cramped && outcome.is_ok() && draft.may_add_versions() {
         outcome = Err(Errno::NOSPC);
+    }
+    // Any other error comes first: `mkdir -p` needs its `EEXIST`.
+    if !order.evidence.over_quota.is_empty() {
+        outcome = outcome.and(Err(Errno::DQUOT));
+    } else if order.evidence.crosses_quotas {
+        outcome = outcome.and(Err(Errno::XDEV));
     }
     // A flock that cannot be converted is lost all the same, as it is on a local file system.
     if outcome.is_err() && !matches!(order.change, Change::Lock { .. }) {

@@ -136,17 +136,18 @@ pub fn run_graft(draft: &mut Draft, graft: &Graft, evidence: &Evidence) -> Resul
         None => {}
     }
     let (ino, place) = (entry.ino, (dir, name.cookie()));
+    let project = draft.load(dir)?.inner_project();
     let mut steps = match source {
-        Source::Links(links) => vec![Step::Adopt { ino, links, place }],
+        Source::Links(links) => vec![Step::Adopt { ino, links, place, project }],
         Source::Name(old) if draft.entry(dir, &old)? != Some(entry) => {
             return Err(Errno::NOENT.into());
         }
         Source::Name(old) => vec![
-            Step::Move { ino, to: place, owner: None },
-            Step::Bind { dir, name: old, was: Some(entry), to: None },
+            Step::Move { ino, to: place, owner: None, project },
+            Step::Bind { dir, name: old, was: Some(entry), to: None, project },
         ],
     };
-    steps.push(Step::Bind { dir, name, was: None, to: Some(entry) });
+    steps.push(Step::Bind { dir, name, was: None, to: Some(entry), project });
     namespace::carry_out(draft, evidence, steps)?;
     if let Some(mtime) = dir_mtime {
         draft.modify(dir)?.attr.mtime = mtime;

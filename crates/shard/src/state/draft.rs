@@ -17,6 +17,7 @@ use super::{
     Outcome,
     extents::{self, Splice},
     inode::{Inode, Writer},
+    projects::Charge,
     records::{Key, Records, Space},
     steps::Step,
 };
@@ -127,11 +128,15 @@ pub struct Draft<'a> {
     inodes: BTreeMap<Ino, Loaded>,
     writes: Vec<(Key, Option<Vec<u8>>)>,
     splice: Option<Splice>,
+    /// The charges of the inodes that it removes.
+    refunds: Vec<Charge>,
 }
 
 struct Loaded {
     inode: Inode,
     dirty: bool,
+    /// What its stored record is counted as.
+    charge: Charge,
 }
 
 impl<'a> Draft<'a> {
@@ -149,6 +154,7 @@ impl<'a> Draft<'a> {
             inodes,
             writes,
             splice,
+            refunds: Vec::new(),
         }
     }
 
@@ -245,11 +251,14 @@ impl<'a> Draft<'a> {
 
     /// Stores a new inode. Nobody can have a token for it, so it leaves no footprint.
     pub fn add(&mut self, inode: Inode) {
-        self.inodes.insert(inode.attr.ino, Loaded { inode, dirty: true });
+        self.inodes.insert(inode.attr.ino, Loaded { inode, dirty: true, charge: None });
     }
 
     /// Deletes an inode with its extended attributes, but not its extents.
     pub fn remove(&mut self, ino: Ino) {
+        if let Ok(&mut Loaded { charge: charge @ Some(_), .. }) = self.loaded(ino) {
+            self.refunds.push(charge);
+        }
         self.inodes.remove(&ino);
         self.delete(Space::Inode.of(ino));
         self.delete(Space::Xattrs.of(ino));
@@ -285,6 +294,7 @@ impl<'a> Draft<'a> {
     pub fn discard(&mut self) {
         self.inodes.clear();
         self.writes.clear();
+        self.refunds.clear();
         self.splice = None;
         self.outcome = Outcome::default();
         self.footprint.seen.append(&mut self.footprint.changed);
@@ -301,6 +311,11 @@ impl<'a> Draft<'a> {
         for loaded in self.inodes.values_mut().filter(|loaded| loaded.dirty) {
             loaded.inode.changed_at = self.index;
             self.records.put_inode(&loaded.inode);
+            self.outcome.recharged |=
+                self.records.recharge(self.index, loaded.charge, loaded.inode.charge());
+        }
+        for charge in self.refunds {
+            self.outcome.recharged |= self.records.recharge(self.index, charge, None);
         }
         for (key, value) in self.writes {
             match value {
@@ -317,7 +332,7 @@ impl<'a> Draft<'a> {
             Occupied(slot) => slot.into_mut(),
             Vacant(slot) => {
                 let inode = self.records.inode(ino).ok_or(Errno::STALE)?;
-                slot.insert(Loaded { inode, dirty: false })
+                slot.insert(Loaded { charge: inode.charge(), inode, dirty: false })
             }
         })
     }

@@ -108,7 +108,7 @@ impl Records<'_> {
     }
 
     /// The last extent that starts before `offset`, if that is near enough to reach it.
-    fn extent_before(self, ino: Ino, offset: u64) -> Option<Extent> {
+    pub fn extent_before(self, ino: Ino, offset: u64) -> Option<Extent> {
         let nearest = extent_key(ino, offset.saturating_sub(CHUNK_MAX as u64));
         (offset > 0).then(|| self.last(nearest, extent_key(ino, offset)))?.map(to_extent)
     }

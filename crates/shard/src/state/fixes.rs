@@ -3,13 +3,14 @@
 use baton_wire::{
     Errno, Ino,
     fs::{Caller, Entry, Kind, Name, Timestamp},
+    quota,
     recovery::Fix,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
     draft::{Draft, Footprint, Halt},
-    reclaim,
+    projects, reclaim,
     records::Records,
     steps::{self, Seed, Step},
 };
@@ -42,22 +43,32 @@ pub fn apply(draft: &mut Draft, Mending { fix, now, cleared }: &Mending) {
 
 pub fn run(draft: &mut Draft, fix: &Fix) -> Result<(), Halt> {
     let steps = match fix.clone() {
-        Fix::Bind { dir, name, was, to } => vec![Step::Bind { dir, name, was, to }],
+        Fix::Bind { dir, name, was, to } => {
+            // No fix concerns both a directory and what it names, so a recount brings that into its project.
+            if to.is_some() && draft.records.table.level() >= quota::LEVEL {
+                projects::begin_recount(draft, dir);
+            }
+            vec![Step::Bind { dir, name, was, to, project: draft.load(dir)?.inner_project() }]
+        }
         Fix::Recount { ino, version, nlink, place } => {
             if draft.inode(ino)?.attr.version != version || nlink == 0 {
                 return Err(Errno::STALE.into());
             }
             draft.modify(ino)?.attr.nlink = nlink;
             reclaim::dequeue_orphan(draft, ino)?;
-            vec![Step::Move { ino, to: place, owner: None }]
+            vec![Step::Move { ino, to: place, owner: None, project: draft.load(ino)?.project }]
         }
         Fix::MakeShelter { name } => {
             let (kind, dir) = (Kind::Dir, Ino::ROOT);
-            let (rdev, target, xattrs, project) = Default::default();
+            let (rdev, target, xattrs) = Default::default();
+            let project = draft.load(dir)?.inner_project();
             let (mode, owner, place) = (SHELTER_MODE, Caller::default(), (dir, name.cookie()));
             let seed = Seed { kind, mode, owner, rdev, place, target, xattrs, project };
             let to = Some(Entry { ino: draft.new_ino(), kind });
-            vec![Step::Bear { shard: draft.shard, seed }, Step::Bind { dir, name, was: None, to }]
+            vec![
+                Step::Bear { shard: draft.shard, seed },
+                Step::Bind { dir, name, was: None, to, project },
+            ]
         }
     };
     steps::run(draft, &steps)??;

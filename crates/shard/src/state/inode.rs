@@ -47,9 +47,12 @@ pub struct Inode {
     /// Who was last given its pages. They have passed on if that session has been released.
     #[serde(with = "Since::<6>")]
     pub owner: Option<Owner>,
-    /// Inherited from its directory. This release makes no project but 0.
+    /// Inherited from its directory: see `projects`.
     #[serde(with = "Since::<6>")]
     pub project: ProjectId,
+    /// For a directory with a quota, the project that it hands down instead.
+    #[serde(with = "Since::<7>")]
+    pub top_of: Option<ProjectId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +96,8 @@ impl Inode {
             promise: None,
             place: None,
             owner: None,
-            project: ProjectId::default(),
+            project: ProjectId::NONE,
+            top_of: None,
         }
     }
 

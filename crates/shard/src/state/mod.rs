@@ -20,6 +20,7 @@ pub mod locks;
 mod namespace;
 pub mod owners;
 mod past;
+pub mod projects;
 pub mod promises;
 mod reading_past;
 pub mod reclaim;
@@ -121,6 +122,12 @@ pub enum Command {
     Graft(Box<clones::Grafting>),
     /// As `Reap`, for these places in the queue.
     ReapSome { orphans: Vec<(u64, Ino)> },
+    /// Follows the map's quotas.
+    SetTops(projects::Tops),
+    /// Hands a directory's project down to more of what it names, up to the cookie `through`.
+    Recount { dir: Ino, recount: projects::Recount, through: u64 },
+    /// Does that for a directory of another shard.
+    Transfer(projects::Transfer),
 }
 
 #[cfg(test)]
@@ -144,6 +151,8 @@ pub struct Outcome {
     /// Inodes that lost a writer, a claim or a cut.
     pub freed: Vec<Ino>,
     pub left_cut: bool,
+    /// Something that quotas go by has changed.
+    pub recharged: bool,
     /// Tickets that left a lock's queue.
     pub served: Vec<u64>,
 }
@@ -195,6 +204,11 @@ impl Machine for ShardMachine {
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
             Command::Clone(cloning) => clones::make(&mut draft, cloning),
             Command::Graft(grafting) => clones::apply_graft(&mut draft, &grafting),
+            Command::SetTops(tops) => projects::set_tops(&mut draft, &tops),
+            Command::Recount { dir, recount, through } => {
+                projects::recount(&mut draft, dir, recount, through)
+            }
+            Command::Transfer(transfer) => projects::transfer(&mut draft, transfer),
             Command::Prune => snapshots::prune(draft.records, index),
         }
         draft.commit()

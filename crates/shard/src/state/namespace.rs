@@ -1,7 +1,7 @@
 //! POSIX's rules for making, linking, removing and renaming, each as a plan of [`Step`]s.
 
 use baton_wire::{
-    Errno, Ino, SessionId,
+    Errno, Ino, ProjectId, SessionId,
     fs::{Attr, Caller, Entry, Kind, Name, NewInode, RenameMode},
     shard::{Detail, NO_DIRECTORY},
     token::WriteToken,
@@ -36,7 +36,8 @@ pub fn create(
     let born_elsewhere = evidence.prepared.as_ref().and_then(Prepared::made);
     let ino = born_elsewhere.filter(|_| shard != draft.shard).map_or(draft.new_ino(), |a| a.ino);
     let entry = Entry { ino, kind: new.kind };
-    let steps = vec![Step::Bear { shard, seed }, bind(place, None, Some(entry))];
+    let project = seed.project;
+    let steps = vec![Step::Bear { shard, seed }, bind(place, project, None, Some(entry))];
     let attr = carry_out(draft, evidence, steps)?.ok_or(Errno::IO)?;
 
     let mut write = None;
@@ -56,7 +57,9 @@ pub fn link(
 ) -> Result<Detail, Halt> {
     require_vacant(draft, place)?;
     let kind = sight(draft, evidence, ino, None)?.0.kind;
-    let steps = vec![Step::Link { ino }, bind(place, None, Some(Entry { ino, kind }))];
+    let project = draft.load(place.0)?.inner_project();
+    let steps =
+        vec![Step::Link { ino, project }, bind(place, project, None, Some(Entry { ino, kind }))];
     let attr = carry_out(draft, evidence, steps)?.ok_or(Errno::IO)?;
     Ok(Detail::Made { attr, write: None })
 }
@@ -72,8 +75,10 @@ pub fn remove(
     let entry = draft.entry(place.0, place.1)?.ok_or(Errno::NOENT)?;
     check_kind(entry, directory)?;
     check_expected(Some(entry), victim)?;
-    let owner = required_owner(&draft.load(place.0)?.attr, caller);
-    let steps = vec![Step::Unlink { ino: entry.ino, owner }, bind(place, Some(entry), None)];
+    let dir = draft.load(place.0)?;
+    let (owner, project) = (required_owner(&dir.attr, caller), dir.inner_project());
+    let steps =
+        vec![Step::Unlink { ino: entry.ino, owner }, bind(place, project, Some(entry), None)];
     carry_out(draft, evidence, steps)?;
     Ok(Detail::Done)
 }
@@ -91,7 +96,8 @@ pub fn rename(
     to.1.check()?;
     let moved = draft.entry(from.0, from.1)?.ok_or(Errno::NOENT)?;
     check_expected(Some(moved), expected[0])?;
-    let (to_dir, other) = sight(draft, evidence, to.0, Some(to.1))?;
+    let (to_dir, other, entered) = sight(draft, evidence, to.0, Some(to.1))?;
+    let left = draft.load(from.0)?.inner_project();
     // The kernel takes a victim for dead even when the rename changes nothing.
     let displaced = other.filter(|other| *other != moved || mode == RenameMode::Exchange);
     let ruling = rule_on_rename(evidence, (from.0, moved), (to.0, other), mode)
@@ -101,20 +107,23 @@ pub fn rename(
     }
     let steps = if ruling.is_err() {
         // Nothing changes, but that verdict rests on what the new name means at this moment.
-        vec![bind(to, other, other)]
+        vec![bind(to, entered, other, other)]
     } else if other == Some(moved) {
-        vec![bind(from, other, other), bind(to, other, other)]
+        vec![bind(from, left, other, other), bind(to, entered, other, other)]
     } else {
         let owner = required_owner(&draft.load(from.0)?.attr, caller);
-        let mut steps = vec![Step::Move { ino: moved.ino, to: (to.0, to.1.cookie()), owner }];
+        let mut steps =
+            vec![Step::Move { ino: moved.ino, to: (to.0, to.1.cookie()), owner, project: entered }];
         // The victim goes before the names do: it may be the very directory that `moved` leaves.
         let owner = required_owner(&to_dir, caller);
         steps.extend(other.map(|Entry { ino, .. }| match mode {
-            RenameMode::Exchange => Step::Move { ino, to: (from.0, from.1.cookie()), owner },
+            RenameMode::Exchange => {
+                Step::Move { ino, to: (from.0, from.1.cookie()), owner, project: left }
+            }
             _ => Step::Unlink { ino, owner },
         }));
-        steps.push(bind(from, Some(moved), other.filter(|_| mode == RenameMode::Exchange)));
-        steps.push(bind(to, other, Some(moved)));
+        steps.push(bind(from, left, Some(moved), other.filter(|_| mode == RenameMode::Exchange)));
+        steps.push(bind(to, entered, other, Some(moved)));
         steps
     };
     carry_out(draft, evidence, steps)?;
@@ -175,20 +184,21 @@ pub fn carry_out(
     Ok(made.or(prepared.made()))
 }
 
-/// An inode's attributes and the meaning of a name in it, whichever shard it is on.
+/// An inode's attributes, the meaning of a name in it and its inner project, whichever shard it is on.
 fn sight(
     draft: &mut Draft,
     evidence: &Evidence,
     ino: Ino,
     name: Option<&Name>,
-) -> Result<(Attr, Option<Entry>), Halt> {
+) -> Result<(Attr, Option<Entry>, ProjectId), Halt> {
     if ino.shard() == draft.shard {
         let entry = name.map(|name| draft.entry(ino, name)).transpose()?.flatten();
-        return Ok((draft.load(ino)?.attr, entry));
+        let inode = draft.load(ino)?;
+        return Ok((inode.attr, entry, inode.inner_project()));
     }
-    let Sighting { attr, entry } =
+    let Sighting { attr, entry, project } =
         evidence.sighting.ok_or_else(|| Stall::Sighting(ino, name.cloned()))?;
-    Ok((attr.ok_or(Errno::STALE)?, entry))
+    Ok((attr.ok_or(Errno::STALE)?, entry, project))
 }
 
 fn inherit(draft: &mut Draft, (dir, name): Place, new: &NewInode) -> Result<Seed, Errno> {
@@ -202,7 +212,7 @@ fn inherit(draft: &mut Draft, (dir, name): Place, new: &NewInode) -> Result<Seed
         place: (dir, name.cookie()),
         target: Default::default(),
         xattrs: Vec::new(),
-        project: parent.project,
+        project: parent.inner_project(),
     };
     if parent.attr.mode & SET_GID != 0 {
         seed.owner.gid = parent.attr.gid;
@@ -246,6 +256,6 @@ fn required_owner(dir: &Attr, caller: Caller) -> Option<u32> {
     (dir.mode & STICKY != 0 && caller.uid != 0 && caller.uid != dir.uid).then_some(caller.uid)
 }
 
-fn bind((dir, name): Place, was: Option<Entry>, to: Option<Entry>) -> Step {
-    Step::Bind { dir, name: name.clone(), was, to }
+fn bind((dir, name): Place, project: ProjectId, was: Option<Entry>, to: Option<Entry>) -> Step {
+    Step::Bind { dir, name: name.clone(), was, to, project }
 }

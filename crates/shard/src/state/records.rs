@@ -69,6 +69,14 @@ pub enum Space {
     Pin = 24,
     /// Snapshot: it has been dropped, and pruning has reached this key.
     Dropped = 25,
+    /// The directories that have quotas.
+    Tops = 26,
+    /// Project: what its inodes take, and the index at which that last changed.
+    Used = 27,
+    /// Directory: what it names has yet to join its project.
+    Recount = 28,
+    /// The index at which the latest of those began.
+    LastRecount = 29,
     /// The number up to which transient nodes have been forgotten.
     Forgotten = 30,
     /// Node: it has not been forgotten, although its number is no higher than that.

@@ -13,7 +13,7 @@ use super::{
     clones,
     draft::{Draft, Halt, Stall, verdict},
     inode::Inode,
-    reclaim,
+    projects, reclaim,
     records::{Space, Xattrs},
 };
 
@@ -23,22 +23,46 @@ pub const MOVE_LOCK: Ino = Ino(0);
 const LINK_MAX: u32 = i32::MAX as u32;
 
 /// `owner`, where there is one, is the user that the inode must belong to: the sticky bit's rule.
+/// `project` is that of what is in the directory which has, or gets, the name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// Makes an inode with one link.
     Bear { shard: ShardId, seed: Seed },
     /// Changes what a name means. If `was` equals `to`, it only checks.
-    Bind { dir: Ino, name: Name, was: Option<Entry>, to: Option<Entry> },
+    Bind {
+        dir: Ino,
+        name: Name,
+        was: Option<Entry>,
+        to: Option<Entry>,
+        #[serde(with = "Since::<7>")]
+        project: ProjectId,
+    },
     /// Counts one more name.
-    Link { ino: Ino },
+    Link {
+        ino: Ino,
+        #[serde(with = "Since::<7>")]
+        project: ProjectId,
+    },
     /// Counts one name fewer. A directory must be empty.
     Unlink { ino: Ino, owner: Option<u32> },
     /// Notes that the inode is now named in that directory, at that cookie.
-    Move { ino: Ino, to: (Ino, u64), owner: Option<u32> },
+    Move {
+        ino: Ino,
+        to: (Ino, u64),
+        owner: Option<u32>,
+        #[serde(with = "Since::<7>")]
+        project: ProjectId,
+    },
     /// Does nothing, but only one transaction in the cluster can have it prepared.
     LockMoves,
     /// Counts one more name of a whole clone, which has had `links` and no other change.
-    Adopt { ino: Ino, links: u32, place: (Ino, u64) },
+    Adopt {
+        ino: Ino,
+        links: u32,
+        place: (Ino, u64),
+        #[serde(with = "Since::<7>")]
+        project: ProjectId,
+    },
 }
 
 /// A new inode, after it has inherited from its directory.
@@ -61,7 +85,7 @@ impl Step {
         match self {
             Self::Bear { shard, .. } => *shard,
             Self::Bind { dir: ino, .. }
-            | Self::Link { ino }
+            | Self::Link { ino, .. }
             | Self::Unlink { ino, .. }
             | Self::Adopt { ino, .. }
             | Self::Move { ino, .. } => ino.shard(),
@@ -74,7 +98,7 @@ impl Step {
         match self {
             Self::Bear { .. } => None,
             Self::Bind { dir, name, .. } => Some((*dir, Some(name.cookie()))),
-            Self::Link { ino }
+            Self::Link { ino, .. }
             | Self::Unlink { ino, .. }
             | Self::Adopt { ino, .. }
             | Self::Move { ino, .. } => Some((*ino, None)),
@@ -97,7 +121,10 @@ fn check(draft: &mut Draft, step: &Step) -> Result<(), Halt> {
         Step::Bind { dir, name, was, .. } if draft.entry(*dir, name)? != *was => {
             Err(Stall::Stale.into())
         }
-        Step::Link { ino }
+        Step::Bind { dir, project, .. } if draft.load(*dir)?.inner_project() != *project => {
+            Err(Stall::Stale.into())
+        }
+        Step::Link { ino, .. }
         | Step::Unlink { ino, .. }
         | Step::Adopt { ino, .. }
         | Step::Move { ino, .. } => draft.inode(*ino).map(drop),
@@ -111,18 +138,25 @@ fn check(draft: &mut Draft, step: &Step) -> Result<(), Halt> {
 fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
     match step {
         Step::Bear { seed, .. } => return Ok(Some(bear(draft, seed))),
-        Step::Link { ino } => return Ok(Some(link(draft, *ino)?)),
-        Step::Bind { dir, name, was, to } => bind(draft, *dir, name, *was, *to)?,
+        Step::Link { ino, project } => {
+            projects::join(draft, *ino, *project)?;
+            return Ok(Some(link(draft, *ino)?));
+        }
+        Step::Bind { dir, name, was, to, .. } => bind(draft, *dir, name, *was, *to)?,
         Step::Unlink { ino, owner } => unlink(draft, *ino, *owner)?,
-        Step::Move { ino, to, owner } => {
+        Step::Move { ino, to, owner, project } => {
             check_owner(draft.load(*ino)?, *owner)?;
+            projects::join(draft, *ino, *project)?;
             let inode = draft.modify(*ino)?;
             inode.place = Some(*to);
             if inode.attr.kind == Kind::Dir {
                 inode.attr.parent = to.0;
             }
         }
-        Step::Adopt { ino, links, place } => clones::adopt(draft, *ino, *links, *place)?,
+        Step::Adopt { ino, links, place, project } => {
+            clones::adopt(draft, *ino, *links, *place)?;
+            projects::join(draft, *ino, *project)?;
+        }
         Step::LockMoves => {}
     }
     Ok(None)

@@ -19,6 +19,7 @@ mod metadata;
 mod pieces;
 mod prefetch;
 mod pushes;
+mod quotas;
 mod reads;
 mod recoveries;
 mod releases;

@@ -18,7 +18,7 @@ use crate::{
 };
 
 impl Stage {
-    async fn restore(&self, snapshot: u64, from: &str, to: &str) -> Result<(), NotRestored> {
+    pub async fn restore(&self, snapshot: u64, from: &str, to: &str) -> Result<(), NotRestored> {
         let [from, to] = [from, to].map(|path| Vec::from_iter(path.split('/').map(name)));
         self.snapshots().await.restore(snapshot, &from, &to).await.map(drop)
     }

@@ -11,6 +11,7 @@ use baton_wire::{
     admin::FinishUpgrade,
     council::WatchMap,
     fs::{Kind, RenameMode},
+    quota::Rejected,
     shard::Submit,
     snapshot::{Declined, DropSnapshot, Schedule, SetSchedule, TakeSnapshot},
     timing::ORPHAN_GRACE,
@@ -343,6 +344,7 @@ fn snapshots_are_refused_until_an_upgrade_from_level_6_has_finished() {
         world.sleep(6 * MINUTE).await;
         let reader = cluster.snapshots().await;
         assert_eq!(reader.take("early").await, Err(NotTaken::Declined(Declined::OldLevel)));
+        assert_eq!(cluster.accountant().set(ROOT, |_| ()).await, Err(Rejected::OldLevel.into()));
         assert!(cluster.map().await.snapshots.is_empty());
         cluster.ask(FinishUpgrade(Level::NEWEST)).await.unwrap();
         let snapshot = reader.take("first").await.unwrap();

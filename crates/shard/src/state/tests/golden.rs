@@ -4,10 +4,11 @@ use baton_golden::{calls, check_messages, check_stored, types};
 use baton_wire::{
     ChunkId, TrioId,
     fs::{Data, Entry, Name, Piece},
+    quota::Amount,
 };
 
 use crate::{
-    peer::{Cramped, Finish, Offer, Propose, Relayed, Resolve, Sight},
+    peer::{Cramped, Finish, Inherit, Offer, Propose, Relayed, Resolve, Sight},
     state::{
         Command,
         change::Receipt,
@@ -16,6 +17,7 @@ use crate::{
         intents::{Decision, Intent},
         locks::Locks,
         past::{Keeping, Version},
+        projects::{Recount, Tops},
         records::{Born, Xattrs},
         sessions::{Expiries, Fence, Floors},
     },
@@ -42,11 +44,14 @@ fn golden_shard_entries_and_records() {
         Piece,
         Keeping,
         Version,
+        Tops,
+        Recount,
+        (Amount, u64),
     ]);
 }
 
 #[test]
 fn golden_messages_between_shards() {
-    let calls = calls![Sight, Propose, Finish, Resolve, Offer, Relayed];
+    let calls = calls![Sight, Propose, Finish, Resolve, Offer, Relayed, Inherit];
     check_messages(calls.into_iter().chain(types![Cramped]));
 }

@@ -195,7 +195,13 @@ fn a_late_commit_is_added_to_just_the_snapshots_that_follow_its_decision() {
     let mut shard = Shard::new();
     let txn = TxnId { coordinator: ShardId(1), term: 1, number: 1 };
     let to = Some(Entry { ino: Ino::made_at(ShardId(1), 9), kind: Kind::Dir });
-    let steps = vec![Step::Bind { dir: Ino::ROOT, name: name("moved"), was: None, to }];
+    let steps = vec![Step::Bind {
+        dir: Ino::ROOT,
+        name: name("moved"),
+        was: None,
+        to,
+        project: Default::default(),
+    }];
     let mut prepare = Prepare {
         txn,
         session: SESSION,

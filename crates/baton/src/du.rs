@@ -1,0 +1,125 @@
+//! `baton du`: who and what takes the space.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+    process::{Command, ExitCode},
+};
+
+use anyhow::{Context, Result};
+use baton_usage::{Directory, Sums};
+use baton_wire::{Ino, printable, quota::Amount};
+use indicatif::{HumanBytes, HumanCount};
+use serde_json::{Value, json};
+
+use crate::{
+    admin::{Admin, Target},
+    paths, typed,
+};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+It counts as quotas do: one copy of each saved byte, without holes or what only snapshots keep, and
+each file or directory once. A path that is not on a mount of the tree is taken to start from the
+tree's root.
+
+Examples:
+  baton du /mnt/farm
+  baton du /mnt/farm/show --depth 3 --json | jq .owners")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// A directory
+    #[arg(value_parser = typed::path)]
+    path: PathBuf,
+    /// Show the directories down to this many levels below it
+    #[arg(long, short, value_name = "N", default_value_t = 1)]
+    depth: usize,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let report = args.target.run(async |admin| {
+        let top = paths::directory(&admin, &args.path).await?;
+        report(&admin, top, args, async |_| true).await
+    });
+    println!("{}", report.with_context(|| format!("cannot add up {}", args.path.display()))?);
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn report(
+    admin: &Admin,
+    top: Ino,
+    args: &Args,
+    may_list: impl AsyncFn(Ino) -> bool,
+) -> Result<String> {
+    let Sums { directories, owners } = admin.accountant().add_up(top, may_list).await?;
+    let closed = directories.iter().filter(|it| it.is_closed).count();
+    let (names, mut owners) = (user_names(&owners), Vec::from_iter(owners));
+    let mut directories = shown(&directories, args);
+    directories.sort_by(|one, other| (other.1, &one.0).cmp(&(one.1, &other.0)));
+    owners.sort_by_key(|(_, amount)| Reverse(*amount));
+    if args.json {
+        let directory =
+            |(path, it): (_, Amount)| json!({"path": path, "bytes": it.bytes, "files": it.files});
+        let owner = |(uid, it): (_, Amount)| json!({"uid": uid, "name": names.get(&uid), "bytes": it.bytes, "files": it.files});
+        let report = json!({
+            "directories": Value::from_iter(directories.into_iter().map(directory)),
+            "owners": Value::from_iter(owners.into_iter().map(owner)),
+            "unreadable_directories": closed,
+        });
+        return Ok(format!("{report:#}"));
+    }
+    let named = |(uid, it): (u32, _)| (names.get(&uid).cloned().unwrap_or(uid.to_string()), it);
+    let mut parts =
+        vec![table("DIRECTORY", directories), table("OWNER", owners.into_iter().map(named))];
+    if closed > 0 {
+        parts.push(format!(
+            "This leaves out what is in the directories that you may not read: {closed}."
+        ));
+    }
+    Ok(parts.join("\n\n"))
+}
+
+/// The paths and totals of those that are not too deep.
+fn shown(directories: &[Directory], args: &Args) -> Vec<(String, Amount)> {
+    let mut shown = BTreeMap::<usize, (String, usize)>::new();
+    for (at, directory) in directories.iter().enumerate() {
+        let found = match &directory.place {
+            None => Some((printable(args.path.as_os_str().as_bytes()).to_string(), 0)),
+            Some((parent, name)) => shown.get(parent).map(|(path, depth)| {
+                (format!("{}/{}", path.trim_end_matches('/'), printable(&name.0)), depth + 1)
+            }),
+        };
+        shown.extend(found.filter(|(_, depth)| *depth <= args.depth).map(|it| (at, it)));
+    }
+    shown.into_iter().map(|(at, (path, _))| (path, directories[at].total)).collect()
+}
+
+fn table(title: &str, rows: impl IntoIterator<Item = (String, Amount)>) -> String {
+    let line = |size: &str, files: &str, label: &str| format!("{size:>11} {files:>13}  {label}");
+    let rows = rows.into_iter().map(|(label, Amount { bytes, files })| {
+        line(&HumanBytes(bytes).to_string(), &HumanCount(files).to_string(), &label)
+    });
+    Vec::from_iter([line("SIZE", "FILES", title)].into_iter().chain(rows)).join("\n")
+}
+
+/// `getent` also knows the users of a directory service, whichever C library this was built with.
+fn user_names(owners: &BTreeMap<u32, Amount>) -> BTreeMap<u32, String> {
+    // With no key it would list everybody.
+    let uids = owners.keys().chain([&0]).map(u32::to_string);
+    let found = Command::new("getent").arg("passwd").args(uids).output();
+    let user = |line: &str| {
+        let mut fields = line.split(':');
+        let name = fields.next()?.into();
+        Some((fields.nth(1)?.parse().ok()?, name))
+    };
+    String::from_utf8_lossy(&found.map(|it| it.stdout).unwrap_or_default())
+        .lines()
+        .filter_map(user)
+        .collect()
+}

@@ -1,0 +1,87 @@
+//! Quotas and `baton du` on real mounts.
+
+mod common;
+
+use common::{Cluster, REFUSED};
+use serde_json::{Value, json};
+
+fn sh(cluster: &Cluster, script: &str) -> String {
+    cluster.sh(&format!("{REFUSED}\n{script}"))
+}
+
+fn json_of(cluster: &Cluster, command: &str) -> Value {
+    serde_json::from_str(&cluster.sh(command)).unwrap()
+}
+
+#[test]
+fn a_runaway_job_gets_edquot_and_nobody_else_does() {
+    let cluster = Cluster::up();
+    sh(
+        &cluster,
+        "mkdir -p mnt/0/show/shot mnt/0/other
+        head -c 5M /dev/urandom > scene
+        cp scene mnt/0/show/shot/scene
+        baton quota set mnt/1/show --bytes '20 MiB' --files 10",
+    );
+    let df =
+        sh(&cluster, "df -BM --output=size,used,itotal,iused mnt/2/show/shot | tail -1 | xargs");
+    assert_eq!(df.trim(), "20M 5M 10 2");
+    sh(
+        &cluster,
+        "refused 'quota exceeded' dd if=/dev/zero of=mnt/2/show/runaway bs=1M count=200
+        test $(stat -c %s mnt/3/show/runaway) -le $((15 << 20))
+        dd if=/dev/zero of=mnt/2/other/large bs=1M count=30 status=none
+        test $(df -k --output=size mnt/2/other | tail -1) -gt 20480
+        refused 'quota exceeded' mv mnt/3/other/large mnt/3/show/
+        refused 'cross-device' ln mnt/3/other/large mnt/3/show/
+        rm mnt/3/show/runaway
+        cp scene mnt/4/show/shot/again
+
+        baton quota set show --bytes 1M | grep -F '/show  (full)'
+        refused 'quota exceeded' touch mnt/1/show/new
+        refused 'quota exceeded' bash -c 'echo more >> mnt/1/show/shot/scene'
+        cmp scene mnt/4/show/shot/scene
+        rm mnt/1/show/shot/again",
+    );
+    let listed = json!([{"path": "/show", "bytes": 5 << 20, "bytes_limit": 1 << 20, "files": 2, "files_limit": 10}]);
+    assert_eq!(json_of(&cluster, "baton quota list --json"), listed);
+    sh(
+        &cluster,
+        "refused 'no such directory' baton quota set mnt/0/absent --bytes 1G
+        refused 'no such directory' baton quota set mnt/0/other/large --bytes 1G
+        refused 'not on a mount' baton quota set . --bytes 1G
+        refused 'required' baton quota set mnt/0/show
+        refused 'expected a number of bytes' baton quota set mnt/0/show --bytes -5
+        refused 'say none' baton quota set mnt/0/show --bytes 1G --files 0
+        refused 'no quota of its own' baton quota remove mnt/0/show/shot",
+    );
+    assert_eq!(json_of(&cluster, "baton quota list --json"), listed);
+    sh(&cluster, "baton quota remove mnt/0/show; cp scene mnt/1/show/new; baton fsck");
+}
+
+#[test]
+fn baton_du_adds_up_a_tree_by_directory_and_by_owner() {
+    let cluster = Cluster::up();
+    sh(
+        &cluster,
+        "mkdir -p mnt/0/show/{a/deep,b} && cd mnt/0
+        head -c 3000000 /dev/zero > show/a/deep/plate; ln show/a/deep/{plate,twin}
+        head -c 500 /dev/zero > moved; mv moved show/b; echo outside > outside
+        truncate -s 1G show/sparse
+        (cd show/b; seq 1100 | xargs -P 4 -n 100 mkfifo)
+        chown -R 54321 show/a
+        refused 'no such directory' baton du absent",
+    );
+    let report = json_of(&cluster, "cd mnt/3/show; baton du . --json");
+    let directories = json!([
+        {"path": ".", "bytes": 3_000_500, "files": 1106},
+        {"path": "./a", "bytes": 3_000_000, "files": 2},
+        {"path": "./b", "bytes": 500, "files": 1101},
+    ]);
+    let owners = json!([
+        {"uid": 54321, "name": null, "bytes": 3_000_000, "files": 3},
+        {"uid": 0, "name": "root", "bytes": 500, "files": 1103},
+    ]);
+    assert_eq!([&report["directories"], &report["owners"]], [&directories, &owners]);
+    sh(&cluster, "baton du mnt/1 --depth 3 | grep -E '2.86 MiB +1  mnt/1/show/a/deep'");
+}

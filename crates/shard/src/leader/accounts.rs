@@ -1,0 +1,187 @@
+//! Shares the shard's counts of what projects take, and keeps the other shards'.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Signal, Time};
+use baton_wire::{
+    Ino, ProjectId,
+    fs::Kind,
+    map::Quota,
+    quota::{
+        self, Accounts, Amount, AuditAccounts, Audited, GetAccounts, ShareAccounts, Shared,
+        Statement, add_to,
+    },
+    shard::Refusal,
+};
+
+use super::{Leader, waits::Flights};
+use crate::state::{inode::Inode, records::Space};
+
+/// How much longer a shard waits with its next report if its own counts stand still.
+const IDLE_GAP: Duration = Duration::from_secs(1);
+const COUNCIL_PATIENCE: Duration = Duration::from_secs(1);
+const AUDIT_PAGE: usize = 1024;
+
+#[derive(Default)]
+pub struct Quotas {
+    others: RefCell<Accounts>,
+    /// For each project, those that lie inside it.
+    inner: RefCell<BTreeMap<ProjectId, Vec<ProjectId>>>,
+    /// When those figures were asked for.
+    asked_at: Cell<Option<Time>>,
+    heard: Signal,
+    is_report_due: Cell<bool>,
+    /// Notified when that is set.
+    pub recharged: Signal,
+    pub transfers: Flights<Ino, Option<ProjectId>>,
+}
+
+impl Quotas {
+    pub fn report_soon(&self) {
+        self.is_report_due.set(true);
+        self.recharged.notify();
+    }
+
+    fn learn(&self, Shared { mut others, is_whole }: Shared, asked_at: Time) {
+        // A new leader of the council must not make room that is not there.
+        if !is_whole {
+            let old = self.others.take();
+            for (project, Amount { bytes, files }) in old.used {
+                let used = others.used.entry(project).or_default();
+                *used = Amount { bytes: used.bytes.max(bytes), files: used.files.max(files) };
+            }
+            others.outer = old.outer.into_iter().chain(others.outer).collect();
+        }
+        let mut inner = BTreeMap::<_, Vec<_>>::new();
+        for &project in others.outer.keys() {
+            for outer in others.lineage(project).into_iter().skip(1) {
+                inner.entry(outer).or_default().push(project);
+            }
+        }
+        self.inner.replace(inner);
+        self.others.replace(others);
+        self.asked_at.set(Some(asked_at));
+        self.heard.notify();
+    }
+}
+
+impl Leader {
+    pub(super) async fn share_accounts(self: Rc<Self>) {
+        let quotas = &self.quotas;
+        loop {
+            self.map.changed().until(|| self.has_quotas()).await;
+            self.host().level().reached(quota::LEVEL).await;
+            quotas.is_report_due.set(false);
+            let (accounts, asked_at) = (self.own_accounts(), self.host().now());
+            let tops = self.records().tops().projects.into_values();
+            let gone = tops.filter(|it| !accounts.outer.contains_key(it)).collect();
+            // A damaged table shows no directory.
+            if self.check().is_err() {
+                return;
+            }
+            let report =
+                ShareAccounts { shard: self.shard, index: self.group.applied(), accounts, gone };
+            quotas.learn(self.map.council().call(&report).await, asked_at);
+            self.host().sleep(self.report_gap()).await;
+            let is_due = quotas.recharged.until(|| quotas.is_report_due.get());
+            let _either_way = self.host().timeout(IDLE_GAP, is_due).await;
+        }
+    }
+
+    pub(super) fn has_quotas(&self) -> bool {
+        !self.map.get().quotas.is_empty()
+    }
+
+    /// The quotas that cover a project, each with what counts against it.
+    pub(super) fn quotas_over(&self, project: ProjectId) -> Vec<(Quota, Amount)> {
+        let (map, others, inner) =
+            (self.map.get(), self.quotas.others.borrow(), self.quotas.inner.borrow());
+        let add = |sum, project: &ProjectId| {
+            let elsewhere = others.used.get(project).copied().unwrap_or_default();
+            sum + elsewhere + self.records().used_by(*project)
+        };
+        let with_total = |project| {
+            let parts = inner.get(&project).into_iter().flatten().chain([&project]);
+            Some((*map.quotas.get(&project)?, parts.fold(Amount::default(), add)))
+        };
+        others.lineage(project).into_iter().filter_map(with_total).collect()
+    }
+
+    /// Whether some inode, on any shard, may have yet to join its directory's project.
+    pub(super) fn is_any_counting(&self) -> bool {
+        self.quotas.others.borrow().is_counting || self.has_recounts()
+    }
+
+    /// A new leader knows nothing of the other shards until it has asked.
+    pub(super) async fn await_first_accounts(&self) {
+        self.await_accounts_since(Time::default()).await;
+    }
+
+    /// Gives the other shards time to report what they have done by now, and fetches that.
+    pub(super) async fn refresh_accounts(&self) {
+        self.host().sleep(self.report_gap() * 3 / 2).await;
+        self.quotas.report_soon();
+        self.await_accounts_since(self.host().now()).await;
+    }
+
+    /// Without a council, the last figures have to do.
+    async fn await_accounts_since(&self, time: Time) {
+        let is_heard = || self.quotas.asked_at.get() >= Some(time);
+        if !is_heard() {
+            let patience = self.report_gap() + COUNCIL_PATIENCE;
+            let _either_way =
+                self.host().timeout(patience, self.quotas.heard.until(is_heard)).await;
+        }
+    }
+
+    pub async fn get_accounts(self: Rc<Self>, ask: GetAccounts) -> Result<Statement, Refusal> {
+        self.map.changed().until(|| self.map.get().version >= ask.map_version).await;
+        self.quotas.recharged.until(|| self.unlogged_tops().is_none()).await;
+        if ask.refresh {
+            // The next change under a quota then waits for the answer.
+            self.quotas.asked_at.set(None);
+            self.quotas.report_soon();
+        }
+        self.confirm().await?;
+        Ok(Statement { accounts: self.own_accounts(), last_begun: self.records().last_recount() })
+    }
+
+    pub async fn audit_accounts(self: Rc<Self>, ask: AuditAccounts) -> Result<Audited, Refusal> {
+        self.confirm().await?;
+        let (from, to) = (Space::Inode.of(ask.after).next(), Space::Inode.key().end());
+        let inodes = self.records().scan::<Inode>(from, to, AUDIT_PAGE);
+        let mut found = BTreeMap::new();
+        for (project, amount) in inodes.iter().filter_map(|(_, inode)| inode.charge()) {
+            add_to(&mut found, project, amount);
+        }
+        let next = inodes.get(AUDIT_PAGE - 1).map(|(_, inode)| inode.attr.ino);
+        Ok(Audited { found, recorded: self.records().counts(), next })
+    }
+
+    fn own_accounts(&self) -> Accounts {
+        let records = self.records();
+        let outer = |(top, project)| {
+            let top = records.inode(top).filter(|it| it.attr.kind == Kind::Dir)?;
+            (top.attr.nlink > 0).then_some((project, top.project))
+        };
+        Accounts {
+            used: records
+                .counts()
+                .split_off(&ProjectId(1))
+                .into_iter()
+                .map(|(project, it)| (project, it.0))
+                .collect(),
+            outer: records.tops().projects.into_iter().filter_map(outer).collect(),
+            is_counting: self.has_recounts() || self.unlogged_tops().is_some(),
+        }
+    }
+
+    fn report_gap(&self) -> Duration {
+        quota::report_gap(self.map.get().shards.len())
+    }
+}

@@ -1,0 +1,122 @@
+//! Brings the projects of inodes in line with the map's quotas, and with directories that have moved.
+
+use std::rc::Rc;
+
+use baton_wire::{
+    Ino, ProjectId,
+    fs::{Entry, Name},
+    shard::Refusal,
+};
+use futures::future::{join_all, try_join_all};
+
+use super::{Leader, coordinator::PEER_PATIENCE};
+use crate::{
+    peer::{Inherit, Sight},
+    state::{
+        Command,
+        projects::{self, RECOUNT_MAX, Recount, Tops, Transfer},
+    },
+};
+
+/// Enough to share commits, and few enough not to hold up programs.
+const DIRECTORIES_AT_ONCE: usize = 8;
+
+impl Leader {
+    pub(super) async fn follow_quotas(self: Rc<Self>) -> Result<(), Refusal> {
+        loop {
+            self.map.changed().until(|| self.unlogged_tops().is_some()).await;
+            self.host().level().reached(baton_wire::quota::LEVEL).await;
+            let Some(tops) = self.unlogged_tops() else { continue };
+            let altered = projects::altered_tops(self.records(), &tops);
+            let _no_new_claims =
+                Vec::from_iter(altered.iter().map(|it| self.starving.join(it.attr.ino)));
+            for inode in &altered {
+                self.outwait_claims(inode.attr.ino).await;
+            }
+            self.propose(Command::SetTops(tops)).await?;
+        }
+    }
+
+    pub(super) fn unlogged_tops(&self) -> Option<Tops> {
+        let (map, logged) = (self.map.get(), self.records().tops());
+        let own = map.quotas.iter().filter(|(_, it)| it.top.shard() == self.shard);
+        let projects = own.map(|(project, it)| (it.top, *project)).collect();
+        (map.version > logged.map_version && projects != logged.projects)
+            .then_some(Tops { map_version: map.version, projects })
+    }
+
+    pub(super) async fn finish_recounts(self: Rc<Self>) -> Result<(), Refusal> {
+        loop {
+            self.quotas.recharged.until(|| self.has_recounts()).await;
+            let mut after = Ino(0);
+            while let batch = self.records().recounts(after, DIRECTORIES_AT_ONCE)
+                && let Some(&(last, _)) = batch.last()
+            {
+                let steps = batch.into_iter().map(|(dir, recount)| self.recount(dir, recount));
+                if join_all(steps).await.iter().any(Result::is_err) {
+                    self.check()?;
+                    self.tick().await;
+                }
+                after = last;
+            }
+        }
+    }
+
+    pub(super) fn has_recounts(&self) -> bool {
+        !self.records().recounts(Ino(0), 1).is_empty()
+    }
+
+    /// Goes one step further.
+    async fn recount(&self, dir: Ino, recount: Recount) -> Result<(), Refusal> {
+        let records = self.records();
+        let project = records.inode(dir).map(|it| it.inner_project());
+        let entries = records.entries(dir, recount.after, RECOUNT_MAX);
+        let through = entries.get(RECOUNT_MAX - 1).map_or(u64::MAX, |(name, _)| name.cookie());
+        let hand_down = async |(name, entry): (Name, Entry)| {
+            let (ino, ask) = (entry.ino, Inherit { dir, name, ino: entry.ino });
+            let mut is_done =
+                ino.shard() == self.shard && records.inode(ino).is_none_or(|it| !it.has_claims());
+            while !is_done
+                && records.recount_of(dir) == Some(recount)
+                && records.entry(dir, &ask.name) == Some(entry)
+            {
+                let joined = self.call_shard(ino.shard(), &ask, PEER_PATIENCE).await?;
+                is_done = joined.is_none() || joined == project;
+            }
+            Ok::<_, Refusal>(())
+        };
+        try_join_all(entries.into_iter().map(hand_down)).await?;
+        self.propose(Command::Recount { dir, recount, through }).await.map(drop)
+    }
+
+    /// One at a time for each inode, so that an older sighting cannot be logged after a newer one.
+    pub async fn inherit(self: Rc<Self>, ask: Inherit) -> Result<Option<ProjectId>, Refusal> {
+        self.quotas.transfers.join_or_start(&self, ask.ino, self.clone().log_transfer(ask)).await
+    }
+
+    async fn log_transfer(
+        self: Rc<Self>,
+        Inherit { dir, name, ino }: Inherit,
+    ) -> Result<Option<ProjectId>, Refusal> {
+        let Some(inode) = self.records().inode(ino) else {
+            return self.confirm().await.map(|()| None);
+        };
+        let sight = Sight { ino: dir, name: Some(name) };
+        let sighting = self.call_shard(dir.shard(), &sight, PEER_PATIENCE).await?.sighting;
+        let (place, from, to) = (inode.place, inode.project, sighting.project);
+        let _no_new_claims = self.starving.join(ino);
+        self.outwait_claims(ino).await;
+        if from != to && sighting.entry.is_some_and(|entry| entry.ino == ino) {
+            self.propose(Command::Transfer(Transfer { ino, place, from, to })).await?;
+        } else {
+            self.confirm().await?;
+        }
+        Ok(self.records().inode(ino).map(|it| it.project))
+    }
+
+    async fn outwait_claims(&self, ino: Ino) {
+        while self.records().inode(ino).is_some_and(|it| it.has_claims()) {
+            self.inode_waits.wait(ino).await;
+        }
+    }
+}
