@@ -108,3 +108,21 @@ link (1,180 MB/s) as it did above, which assumes that its disk and processors ke
 | in use, as it was: 24 trios and a fifth of the time | 7% | 80 MB/s | 35 minutes |
 
 At the rates that the small machines really reached, the second row would be an hour.
+
+## Asking the shards once
+
+After a restart with a holder away, a new member asks every shard which chunks its trio should have. Each trio did that alone, and each time the shard read all its chunks.
+A trio asked eight shards at a time, so eight that were down stopped it, and any change among its holders threw away what the others had said.
+
+Now a store keeps a queue for each shard, and one pass serves all the trios in it. It waits a second for them to gather. Those that come later share the next pass, so a store never has two on one shard.
+A pass whose shard does not answer gives up its turn and keeps its place.
+
+| In the simulator, one node dies after a restart of all | Before | After |
+|---|---|---|
+| Passes over a shard's chunks, with 6 nodes | 180 | 30, one for each store and shard |
+| With 16 nodes and all shards but one down for 2 minutes: stores that still had to read that one afterwards | 11 | 0 |
+
+Those trios were empty. Large ones end their copying further apart, and share fewer passes; that was not measured.
+
+Not done: asking before the copying, which would always make one pass, but would hold the names of all the store's future chunks in memory.
+Nor does a trio complete without a shard that is down. That shard may name a chunk which only the silent holder has, and completion takes that holder out of the map. The chunks are copied meanwhile.

@@ -86,6 +86,7 @@ struct Store {
     progress: Progress,
     shares: Shares,
     arrears: Arrears,
+    inquiries: named::Inquiries,
     arrivals: Arrivals,
     crowds: Crowds,
     /// The bytes of writes that have been let in and are not yet synced.
@@ -126,6 +127,7 @@ pub async fn run_observed(
         progress,
         shares: Shares::default(),
         arrears: Arrears::default(),
+        inquiries: Default::default(),
         arrivals: Arrivals::default(),
         crowds: Crowds::default(),
         writes: Gate::new(serve::WRITES_MAX),
@@ -141,6 +143,7 @@ pub async fn run_observed(
     let _chores = [
         host.spawn_owned(store.clone().report_load()),
         host.spawn_owned(store.clone().rebuild_as_needed()),
+        host.spawn_owned(store.clone().answer_inquiries()),
         host.spawn_owned(store.clone().share_as_needed()),
         host.spawn_owned(store.clone().mend_suspects()),
         host.spawn_owned(store.clone().work_off_arrears()),

@@ -39,7 +39,7 @@ use baton_wire::{
 };
 use futures::{StreamExt, stream};
 
-use crate::{Store, holders, inventory::Listing, mend::Mended};
+use crate::{Store, holders, inventory::Listing, mend::Mended, named::Inquiry};
 
 /// How many chunks of one trio may wait for the pacer, which decides how many are copied at once.
 const CHUNKS_AHEAD: usize = 32;
@@ -79,6 +79,13 @@ enum Reason {
 
 /// The complete holders whose lists have been copied, and when.
 type Heard = BTreeMap<NodeId, (Coverage, Time)>;
+
+/// What the shards have said of a trio. It lasts from round to round, so that they are read once.
+#[derive(Default)]
+struct Asked {
+    inquiry: Option<Rc<Inquiry>>,
+    missing: Option<Vec<ChunkRef>>,
+}
 
 /// The pause between rounds of asking the other holders.
 pub struct Backoff(Duration);
@@ -198,7 +205,7 @@ impl Store {
     }
 
     async fn copy_from_all(&self, trio: TrioId, reason: Reason) {
-        let (mut heard, mut missing, mut backoff) = (Heard::new(), None, Backoff::new());
+        let (mut heard, mut asked, mut backoff) = (Heard::new(), Asked::default(), Backoff::new());
         if reason == Reason::Uncompared {
             heard.insert(self.host().node(), (Coverage::AllButLost, self.host().now()));
         }
@@ -224,7 +231,7 @@ impl Store {
                 }
             };
             if asks_files
-                && let Either::Left(tested) = race(self.ask_files(trio, &mut missing), news()).await
+                && let Either::Left(tested) = race(self.ask_files(trio, &mut asked), news()).await
                 // A complete holder that falls short just stays in doubt.
                 && (tested == Proof::Compared || reason != Reason::Uncompared)
             {
@@ -238,12 +245,12 @@ impl Store {
         }
     }
 
-    /// `missing` carries the outcome from one call to the next, so that the shards are read once.
-    async fn ask_files(&self, trio: TrioId, missing: &mut Option<Vec<ChunkRef>>) -> Proof {
+    async fn ask_files(&self, trio: TrioId, Asked { inquiry, missing }: &mut Asked) -> Proof {
+        let inquiry = inquiry.get_or_insert_with(|| self.inquire(trio));
         let is_first = missing.is_none();
         let missing = match missing {
             Some(missing) => missing,
-            None => missing.insert(self.find_missing(trio).await),
+            None => missing.insert(self.find_missing(inquiry).await),
         };
         self.review_missing(trio, missing).await;
         let Some(chunk) = missing.first() else { return Proof::Compared };

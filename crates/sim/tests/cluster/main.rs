@@ -23,6 +23,7 @@ mod quotas;
 mod reads;
 mod recoveries;
 mod releases;
+mod repairs;
 mod restarts;
 mod restores;
 mod rollbacks;
