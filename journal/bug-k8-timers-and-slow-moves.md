@@ -26,8 +26,10 @@ Not built: counting only the time for which a lock is seen. A wait that we had o
 
 **Tests.** The two `jams::*_waits_for_a_mount_that_gets_no_processor_to_follow_it` showed the old path before.
 
-**Left,** by reading. A leader gives a mount only 100 ms to show that it is there if its node counts as silent, as with a useless disk, or if it left its last push unanswered (`leader/pushes.rs`).
-Such a mount may be in touch, and merely slow. A cure must know whether its window is open, which the leader does not.
+**A timer on the leader,** found by reading. It gave a mount only 100 ms to show that it was there if its node counted as silent, as with a useless disk, or if it had left its last push unanswered.
+Such a mount may be in touch, and merely slow. Only the council knows whose window is open, so the leader now asks it (`IsOutOfTouch`), and goes on early only on its word.
+A `Revoke` would have needed no new message, but a slow mount that is in touch ends one too. Never going on early would cost every move 3 s until a dead node's lease ends, and that is the price below level 7.
+The two `pushes::a_move_waits_for_a_slow_mount_*` failed before.
 
 ## The slow moves
 

@@ -190,6 +190,14 @@ impl Leases {
         ends.any(|closes| now < closes && closes + MISSED_AFTER < now + TRUST)
     }
 
+    /// A node in maintenance has no window even while it is in touch, so its silence counts too.
+    pub fn is_out_of_touch(&self, node: NodeId, now: Time) -> bool {
+        let [first, last] = [0, u32::MAX].map(|incarnation| SessionId { node, incarnation });
+        self.sessions.range(first..=last).all(|(_, lease)| {
+            lease.silence >= WINDOW && lease.windows.iter().all(|window| window.closes <= now)
+        })
+    }
+
     /// Whether a notice that the map already shows has settled for this session.
     pub fn has_settled_for(&self, session: SessionId, version: u64, now: Time) -> bool {
         let earlier = || self.sessions.get(&SessionId { incarnation: EARLIER, ..session });

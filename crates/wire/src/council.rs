@@ -131,6 +131,15 @@ pub struct Revoke {
 }
 call!(104, Council, Revoke => Led<u64>);
 
+/// Whether this node's mount is certain to be out of touch, and not merely slow.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IsOutOfTouch(pub NodeId);
+call!(161, Council, IsOutOfTouch => Led<bool>);
+
+impl IsOutOfTouch {
+    pub const LEVEL: Level = Level(7);
+}
+
 /// A shard's leader reports its group's committed voters and learners.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportSeats {

@@ -22,7 +22,7 @@ fn fuzz_messages() {
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => audit::VerifyMetadata, recovery::ListRemains, recovery::Mend,
             recovery::Repaired);
-        calls!(bytes => shard::ListNamed, council::RenewWithWindow);
+        calls!(bytes => shard::ListNamed, council::RenewWithWindow, council::IsOutOfTouch);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
             council::Relay, council::Leave, council::ResignCouncil, council::FindStraggler);

@@ -37,6 +37,7 @@ fn golden_public_messages() {
         council::Announce,
         council::FindStraggler,
         council::Revoke,
+        council::IsOutOfTouch,
         council::ReportSeats,
         council::ReportComplete,
         council::NeedTrio,

@@ -7,8 +7,8 @@ use baton_host::{Map, Set, Time};
 use baton_wire::{
     NodeId, SessionId,
     council::{
-        Announce, FindStraggler, Join, Joined, Leave, Renew, RenewWithWindow, Renewal, Revoke,
-        Straggler,
+        Announce, FindStraggler, IsOutOfTouch, Join, Joined, Leave, Renew, RenewWithWindow,
+        Renewal, Revoke, Straggler,
     },
     map::Standing,
     timing::LEASE,
@@ -194,6 +194,15 @@ impl Leader {
             self.host().sleep(REVOKE_POLL).await;
         }
         Ok(self.council.state().map().expiry)
+    }
+
+    pub async fn is_out_of_touch(self: Rc<Self>, _: NodeId, ask: IsOutOfTouch) -> Answer<bool> {
+        if !self.leases.borrow().is_out_of_touch(ask.0, self.host().now()) {
+            return Ok(false);
+        }
+        // A successor may have renewed it.
+        self.confirm().await?;
+        Ok(true)
     }
 
     /// A notice that voids the session's tokens and is later than `shown`. The session acts on it

@@ -16,6 +16,7 @@ use std::{
 use baton_host::{Time, race};
 use baton_wire::{
     Ino, NodeId, SessionId,
+    council::IsOutOfTouch,
     fs::{Attr, Kind},
     map::ClusterMap,
     shard::{Detail, Refusal},
@@ -24,7 +25,10 @@ use baton_wire::{
 };
 use futures::{channel::oneshot, future::join_all};
 
-use super::{Leader, recall::SILENT_MAY_ANSWER_WITHIN};
+use super::{
+    Leader,
+    recall::{RETRY, SILENT_MAY_ANSWER_WITHIN},
+};
 
 /// How many meetings with a mount are remembered for directories, and how many for other inodes.
 const MEETINGS_MAX: usize = 1 << 15;
@@ -220,7 +224,7 @@ impl Leader {
         alive.map(|(node, _)| *node).filter(|node| met.may_have(ino, *node)).collect()
     }
 
-    /// Ends once a node counts as silent, unless its mount answers: only its disk may be of no use.
+    /// Ends once a node counts as silent and its mount is out of touch: only its disk may be of no use.
     async fn until_unresponsive(&self, node: NodeId) {
         let is_silent = || self.map.get().nodes.get(&node).is_none_or(|info| info.silent);
         if !self.acquaintances.borrow().mute.contains(&node) {
@@ -230,6 +234,11 @@ impl Leader {
         let asked = self.host().timeout(SILENT_MAY_ANSWER_WITHIN, self.routes.call(node, &nothing));
         if let Ok(Some(_)) = asked.await {
             pending().await
+        }
+        // Without the council's word, the push runs out of attempts.
+        self.host().level().reached(IsOutOfTouch::LEVEL).await;
+        while !self.map.council().call(&IsOutOfTouch(node)).await {
+            self.host().sleep(RETRY).await;
         }
     }
 

@@ -48,6 +48,39 @@ fn a_mount_whose_nodes_disk_hangs_is_told() {
 }
 
 #[test]
+fn a_move_waits_for_a_slow_mount_that_is_in_touch_though_its_nodes_disk_hangs() {
+    play(async |s| {
+        let (node, mount) = mount_on_a_hung_disk(s).await;
+        s.world.sleep(MINUTE).await;
+        let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+        mount.stat(dir).await.unwrap();
+        assert!(is_awaited_though_slow(s, node, dir).await);
+    });
+}
+
+#[test]
+fn a_move_waits_for_a_slow_mount_that_missed_the_last_and_is_back() {
+    play(async |s| {
+        let dir = s.a.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+        s.world.isolate(&[A]);
+        s.b.announce(dir, Lasting::Place).await.unwrap();
+        s.world.sleep(2 * SECOND).await;
+        s.world.heal();
+        s.world.sleep(2 * SECOND).await;
+        assert!(is_awaited_though_slow(s, A, dir).await);
+    });
+}
+
+async fn is_awaited_though_slow(s: &Stage, node: NodeId, dir: Ino) -> bool {
+    let (delay, began) = (300 * MILLI, s.world.now());
+    s.intercept(Verdict::Delay(delay), move |it| {
+        it.to.node == node && it.request::<Push>().is_some()
+    });
+    s.b.announce(dir, Lasting::Place).await.unwrap();
+    s.world.now() - began >= delay
+}
+
+#[test]
 fn a_mount_that_only_the_last_leader_had_met_is_told() {
     play(async |s| {
         let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
