@@ -1,6 +1,7 @@
 //! `baton du`: who and what takes the space.
 
 use std::{
+    cell::Cell,
     cmp::Reverse,
     collections::BTreeMap,
     os::unix::ffi::OsStrExt,
@@ -8,15 +9,18 @@ use std::{
     process::{Command, ExitCode},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use baton_usage::{Directory, Sums};
-use baton_wire::{Ino, printable, quota::Amount};
+use baton_wire::{fs::Name, printable, quota::Amount};
 use indicatif::{HumanBytes, HumanCount};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
     admin::{Admin, Target},
+    enquiry::{self, Enquiry},
     paths, typed,
+    viewer::Viewer,
 };
 
 #[derive(clap::Args)]
@@ -42,25 +46,57 @@ pub struct Args {
     json: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Subtree {
+    way: Vec<Name>,
+    depth: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Totals {
+    /// Each path goes on from the top, with a slash before each name.
+    directories: Vec<(String, Amount)>,
+    owners: BTreeMap<u32, Amount>,
+    closed: usize,
+}
+
+impl Enquiry for Subtree {
+    const NAME: &str = "du";
+    type Answer = Totals;
+
+    async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Totals> {
+        let (accountant, map) = (admin.accountant(), admin.map().await?);
+        let top = accountant.find_directory(&self.way).await?;
+        let is_visible = *viewer == Viewer::Operator
+            || viewer.path_of(admin, &map, top, &self.way).await.is_some();
+        ensure!(is_visible, baton_usage::Error::NoDirectory);
+        // A directory whose shard is silent must not pass for one that is closed.
+        let failure = Cell::new(None);
+        let may_list = async |dir| {
+            let verdict = viewer.may_list(admin, &map, dir).await;
+            verdict.map_err(|error| failure.set(Some(error))) == Ok(true)
+        };
+        let Sums { directories, owners } = accountant.add_up(top, may_list).await?;
+        failure.take().map_or(Ok(()), Err)?;
+        let closed = directories.iter().filter(|it| it.is_closed).count();
+        Ok(Totals { directories: shown(&directories, self.depth), owners, closed })
+    }
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let report = args.target.run(async |admin| {
-        let top = paths::directory(&admin, &args.path).await?;
-        report(&admin, top, args, async |_| true).await
-    });
-    println!("{}", report.with_context(|| format!("cannot add up {}", args.path.display()))?);
+    let report = report(args).with_context(|| format!("cannot add up {}", args.path.display()))?;
+    println!("{report}");
     Ok(ExitCode::SUCCESS)
 }
 
-async fn report(
-    admin: &Admin,
-    top: Ino,
-    args: &Args,
-    may_list: impl AsyncFn(Ino) -> bool,
-) -> Result<String> {
-    let Sums { directories, owners } = admin.accountant().add_up(top, may_list).await?;
-    let closed = directories.iter().filter(|it| it.is_closed).count();
+fn report(args: &Args) -> Result<String> {
+    let subtree = Subtree { way: paths::way_to_directory(&args.path)?, depth: args.depth };
+    let Totals { mut directories, owners, closed } = enquiry::ask(&args.target, &subtree)?;
     let (names, mut owners) = (user_names(&owners), Vec::from_iter(owners));
-    let mut directories = shown(&directories, args);
+    let top = printable(args.path.as_os_str().as_bytes()).to_string();
+    for (path, _) in &mut directories {
+        path.insert_str(0, if path.is_empty() { &top } else { top.trim_end_matches('/') });
+    }
     directories.sort_by(|one, other| (other.1, &one.0).cmp(&(one.1, &other.0)));
     owners.sort_by_key(|(_, amount)| Reverse(*amount));
     if args.json {
@@ -86,16 +122,16 @@ async fn report(
 }
 
 /// The paths and totals of those that are not too deep.
-fn shown(directories: &[Directory], args: &Args) -> Vec<(String, Amount)> {
+fn shown(directories: &[Directory], depth_max: usize) -> Vec<(String, Amount)> {
     let mut shown = BTreeMap::<usize, (String, usize)>::new();
     for (at, directory) in directories.iter().enumerate() {
         let found = match &directory.place {
-            None => Some((printable(args.path.as_os_str().as_bytes()).to_string(), 0)),
-            Some((parent, name)) => shown.get(parent).map(|(path, depth)| {
-                (format!("{}/{}", path.trim_end_matches('/'), printable(&name.0)), depth + 1)
-            }),
+            None => Some((String::new(), 0)),
+            Some((parent, name)) => shown
+                .get(parent)
+                .map(|(path, depth)| (format!("{path}/{}", printable(&name.0)), depth + 1)),
         };
-        shown.extend(found.filter(|(_, depth)| *depth <= args.depth).map(|it| (at, it)));
+        shown.extend(found.filter(|(_, depth)| *depth <= depth_max).map(|it| (at, it)));
     }
     shown.into_iter().map(|(at, (path, _))| (path, directories[at].total)).collect()
 }

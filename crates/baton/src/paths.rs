@@ -13,19 +13,22 @@ use crate::{admin::Admin, dev::mounts};
 
 /// It is looked up by name in the cluster itself, since an inode's number may be another cluster's.
 pub async fn directory(admin: &Admin, path: &Path) -> Result<Ino> {
+    Ok(admin.accountant().find_directory(&way_to_directory(path)?).await?)
+}
+
+pub fn way_to_directory(path: &Path) -> Result<Vec<Name>> {
     let is_in_tree = |real: &PathBuf| {
         fs::metadata(real).and_then(|it| mounts::is_baton(it.dev())).unwrap_or(false)
     };
-    let way = match path.canonicalize().ok().filter(is_in_tree) {
-        Some(real) => names_of(&real)?,
+    match path.canonicalize().ok().filter(is_in_tree) {
+        Some(real) => names_of(&real),
         None => {
             // Or `.` in the wrong window would mean the whole tree.
             let way = names_of(path)?;
             ensure!(!way.is_empty() || path.has_root(), "it is not on a mount of the tree");
-            way
+            Ok(way)
         }
-    };
-    Ok(admin.accountant().find_directory(&way).await?)
+    }
 }
 
 /// The way from the tree's root.

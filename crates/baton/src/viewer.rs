@@ -3,6 +3,7 @@
 //! A user is shown what they could have found through a mount: the names in a directory that they may
 //! read and search, and whatever they can name in one that they may search.
 
+use anyhow::Result;
 use baton_wire::{
     Ino,
     audit::{Locate, Located, Permissions},
@@ -70,6 +71,15 @@ impl Viewer {
             (ino, place) = (dir, parent.place);
         }
         (ino == Ino::ROOT).then(|| if path.is_empty() { "/".into() } else { path })
+    }
+
+    /// Whether they may read and search a directory, once they have reached it.
+    pub async fn may_list(&self, admin: &Admin, map: &ClusterMap, dir: Ino) -> Result<bool> {
+        if *self == Self::Operator {
+            return Ok(true);
+        }
+        let found = admin.ask_shard(map, dir.shard(), &Locate { ino: dir, cookie: None }).await?;
+        Ok(self.may(LIST, found.permissions.as_ref()))
     }
 
     /// The check of acl(5). Below level 7 shards give no permissions.

@@ -9,7 +9,7 @@ use crate::{
     Call, Cast, Errno, Level,
     activity::GetActivity,
     admin::{GetAwaited, GetMap, GetStatus},
-    audit::{Explain, GetBusy, Locate},
+    audit::{Explain, GetBusy, Locate, SumDirectory, SumFiles},
     council::{DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow, WatchMap},
     shard::{Ask, Change, Detour, Doubt, Query, Submit},
     snapshot::ReadPast,
@@ -51,6 +51,8 @@ pub const ONLOOKERS_METHODS: &[u16] = &[
     GetBusy::METHOD,
     Locate::METHOD,
     Explain::METHOD,
+    SumDirectory::METHOD,
+    SumFiles::METHOD,
 ];
 
 /// The default is none.

@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use super::{Enquiry, RELEASE, Request, encode, socket_name};
-use crate::{admin::Admin, explain, status, top, viewer::Viewer};
+use crate::{admin::Admin, du, explain, status, top, viewer::Viewer};
 
 /// More are turned away, so that users cannot flood the council or fill the memory of the node.
 const AT_ONCE_MAX: usize = 8;
@@ -114,6 +114,7 @@ async fn dispatch(request: &Request, admin: &Admin, viewer: &Viewer) -> Result<V
         status::Survey::NAME => answer::<status::Survey>(enquiry, admin, viewer).await,
         top::Sample::NAME => answer::<top::Sample>(enquiry, admin, viewer).await,
         explain::Subject::NAME => answer::<explain::Subject>(enquiry, admin, viewer).await,
+        du::Subtree::NAME => answer::<du::Subtree>(enquiry, admin, viewer).await,
         _ => bail!("only root on a storage node can run that"),
     }
 }
@@ -151,6 +152,7 @@ mod tests {
         let request = Request { release: RELEASE.into(), name: "top".into(), enquiry: vec![1] };
         baton_fuzz::fuzz(&[encode(&request), baton_fuzz::zeros()], 5_000, |bytes| {
             drop(Level::decode::<Request>(bytes));
+            drop(Level::decode::<du::Subtree>(bytes));
             drop(Level::decode::<top::Sample>(bytes));
             drop(Level::decode::<explain::Subject>(bytes));
         });

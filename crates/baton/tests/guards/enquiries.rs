@@ -68,3 +68,15 @@ fn a_user_gets_the_status_and_explanations_only_of_files_that_they_can_reach() {
         await fails 'no such node is running' users_baton status -c conf/5"#;
     run(&Cluster::up_with(&["--mounts", "6"]), &format!("{TREE}{script}"));
 }
+
+#[test]
+fn a_users_du_counts_only_what_is_in_the_directories_that_they_may_list() {
+    let script = r#"
+        counts() { await "${@:2}" --depth 9 --json >report; grep -m1 '"bytes"' report | grep -w $1; }
+        counts 30 baton du mnt/0
+        counts 15 members_baton du -c conf/5 mnt/5
+        counts 10 users_baton du mnt/0
+        grep '"unreadable_directories": 4' report; test $(grep -c secret/open report) = 0
+        for dir in open missing; do fails 'no such directory' users_baton du /secret/$dir; done"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{TREE}{script}"));
+}
