@@ -52,7 +52,8 @@ async fn listen(machine: &Machine, config: &Path, seeds: Vec<Seed>) -> io::Resul
     let address = SocketAddr::from_abstract_name(socket_name(config)?)?;
     let listener = net::UnixListener::bind_addr(&address)?;
     listener.set_nonblocking(true)?;
-    AsyncFd::new(listener.as_fd())?.readable().await?.retain_ready();
+    // SAFETY: the registration is dropped within this statement, while the listener is still open.
+    unsafe { AsyncFd::register(listener.as_fd()) }?.readable().await?.retain_ready();
     let role = machine.spawn(Role::Onlooker, async move |host| {
         accept(UnixListener::from_std(listener)?, Admin::new(Rpc::new(host), &seeds)).await;
         Ok(())
