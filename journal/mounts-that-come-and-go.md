@@ -34,6 +34,7 @@ These are counts, from the state machines and the simulator.
 | 200 visits a second apart, each leaving with a lock held | The next holder has locked, written and closed within 200 ms. The map lists at most one that has left. |
 | What a departure costs an idle shard | 3 entries, as before: the fence, its release, and a mark of calm |
 | A mount dies every 3 s, and a store is added | It gets its share. Before, it had none after 2 minutes. |
+| 1,500 seeds from 29,000,000,000, with 41,519 faults | All passed. Our first runs failed, because the nemesis left some paused mounts asleep, and their writes out of the history. |
 
 ## What is left
 
