@@ -21,9 +21,10 @@ fn stranger_finds(path: &Path) -> bool {
 
 /// A successor is not told by which id the kernel knows the root, so the second round is after a reload.
 #[test]
-fn the_roots_access_control_list_is_cached_until_another_node_changes_it() {
+fn with_cache_acls_the_roots_list_is_cached_until_another_node_changes_it() {
     const WALKS: u64 = 1000;
-    let cluster = Cluster::up();
+    let cluster = Cluster::empty();
+    cluster.sh("BATON_CACHE_ACLS=true baton dev up .");
     let file = cluster.mount(0).join("file");
     fs::write(cluster.mount(1).join("file"), "").unwrap();
     for _ in 0..2 {
