@@ -62,6 +62,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K21](bug-k21-sendfile-gives-zeros-beside-stores.md): `sendfile` gives zeros for new records while its node stores into the last page
 - [K22](bug-k22-zeros-after-a-truncation.md): a cached `read` gave zeros while its file was cut and appended to
 - [K23](bug-k23-a-late-fall-cleared-a-page.md): a size that fell late cleared a page under its reader
+- [K24](bug-k24-a-loss-in-a-file-that-nobody-mapped.md): the witness saw a loss in a file that nobody had mapped
 - [Zeros](bug-zeros-for-a-preempted-reader.md): a reader that is preempted while the file grows (an error is open on some kernels)
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
 - [K6](bug-k6-large-appends-are-torn.md): large appends were torn

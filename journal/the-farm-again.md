@@ -17,3 +17,11 @@ These were written before any machine was started.
 | 6 | After a blackout from which 1% of the nodes never return, does the tree come back whole, with no operator? | the same |
 | 7 | With 2.5 million files on each shard, does a failover take under 4 s, does memory stay within its settings, and what does `fsck` need? | 5 machines, a node on each |
 | 8 | With 3,600 more nodes that only mount, and one joining and one leaving each second, is `shot`'s p99 within twice that of the quiet 400, and a recall from all within 100 ms? | the 80, with 45 more nodes on each |
+
+## The checker on a starved machine
+
+The script put the checker's recorders on the machine that had joined last, whose host was taking 57% of the time that it wanted. No answer was wrong, but 57 of 750,130 calls on healthy nodes failed or took over 30 s.
+[The verdict](../docs/results/scale-checks.txt) shows five. One is [K24](bug-k24-a-loss-in-a-file-that-nobody-mapped.md).
+
+The other four were on the node that had been paused with 20,000 dirty files. Once resumed it saved a file within 4 s, and so counted as healthy. But reads of other files then waited for 126 s, and an append gave `ESTALE` after 28 s, as in
+[X12](bug-x12-position-after-a-lapse.md). The reads ended just as the last of the 20,000 fenced files was closed, so they probably waited behind the refresh of those. That is not proven, and not mended.

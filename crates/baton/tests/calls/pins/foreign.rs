@@ -4,10 +4,10 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     os::{
-        fd::IntoRawFd,
+        fd::{AsRawFd, IntoRawFd},
         unix::fs::{FileExt, OpenOptionsExt},
     },
-    path::PathBuf,
+    path::{Path, PathBuf},
     ptr::null_mut,
     thread,
     time::{Duration, UNIX_EPOCH},
@@ -29,6 +29,22 @@ const SIZE: u64 = 64 * PAGE as u64;
 /// In the pinned page, and in another.
 const BESIDE: u64 = 2048;
 const APART: u64 = 9 * PAGE as u64;
+/// How many purged pages the witness has room for.
+const RECORDS: usize = 16_384;
+
+fn appender(path: &Path) -> File {
+    File::options().read(true).custom_flags(libc::O_APPEND).open(path).unwrap()
+}
+
+/// The kernel drops all of a file's pages at each `mmap` of a descriptor that goes past them. Before
+/// Linux 6.6 only one that appends does so, and its mappings must be private.
+fn purge(appender: &File) {
+    // SAFETY: the kernel picks the address, and nothing uses it.
+    unsafe {
+        let at = mmap(null_mut(), PAGE, ProtFlags::READ, MapFlags::PRIVATE, appender, 0);
+        munmap(at.unwrap(), PAGE).unwrap();
+    }
+}
 
 /// A file that node 1 has mapped.
 struct Target {
@@ -45,18 +61,12 @@ impl Target {
         let mut new = File::create(&here).unwrap();
         new.write_all(&[b'.'; SIZE as usize]).and_then(|()| new.set_len(size)).unwrap();
         let file = updater(&here);
-        let direct = File::options().read(true).custom_flags(libc::O_APPEND).open(&here).unwrap();
+        let direct = appender(&here);
         Self { mapping: Mapping::new(&file, size as usize), file, direct, here, there }
     }
 
-    /// The kernel drops all of a file's pages at each `mmap` of a descriptor that goes past them. Before
-    /// Linux 6.6 only one that appends does so, and its mappings must be private.
     fn purge(&self) {
-        // SAFETY: the kernel picks the address, and nothing uses it.
-        unsafe {
-            let at = mmap(null_mut(), PAGE, ProtFlags::READ, MapFlags::PRIVATE, &self.direct, 0);
-            munmap(at.unwrap(), PAGE).unwrap();
-        }
+        purge(&self.direct);
     }
 
     fn change_there(&self, append: bool, change: impl FnOnce(&mut File) -> io::Result<()>) {
@@ -221,6 +231,25 @@ fn a_purged_page_of_an_unmapped_file_that_a_pipe_holds_is_no_loss() {
 }
 
 #[test]
+fn no_number_of_purged_pages_of_an_unmapped_file_is_a_loss() {
+    const PIPE: usize = 1 << 20;
+    let cluster = Cluster::up();
+    let (path, size) = (|node| cluster.mount(node).join("plate"), RECORDS * PAGE + PIPE);
+    File::create(path(1)).unwrap().set_len(size as u64).unwrap();
+    let file = updater(&path(1));
+    let fill_pipe = |_| {
+        let (unread, pipe) = io::pipe().unwrap();
+        // SAFETY: it takes no pointer.
+        unsafe { libc::fcntl(pipe.as_raw_fd(), libc::F_SETPIPE_SZ, PIPE as libc::c_int) };
+        assert_eq!(sendfile(&pipe, &file, None, PIPE), Ok(PIPE));
+        unread
+    };
+    let _unread = Vec::from_iter((0..size / PIPE).map(fill_pipe));
+    purge(&appender(&path(1)));
+    file.sync_all().unwrap();
+}
+
+#[test]
 fn a_foreign_read_into_a_page_that_is_cut_off_is_no_loss() {
     let cluster = Cluster::up();
     let (toy, target) = (Toy::mount(cluster.dir()), Target::new(&cluster, "plate", SIZE));
@@ -245,7 +274,6 @@ fn a_foreign_read_that_is_lost_during_a_reload_is_reported() {
 
 #[test]
 fn a_lost_foreign_read_is_reported_though_the_witness_has_no_room_for_it() {
-    const RECORDS: usize = 16_384;
     let cluster = Cluster::up();
     let toy = Toy::mount(cluster.dir());
     let crowd = Target::new(&cluster, "crowd", (RECORDS * PAGE) as u64);

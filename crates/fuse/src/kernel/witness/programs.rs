@@ -16,6 +16,9 @@ const PIN_SHIFT: u32 = 10;
 const BUCKET_MAX: i32 = 64;
 /// The low bits of a `mapping` that is no file's.
 const NO_FILES: i32 = 3;
+/// In place of a request's number, which is even: the orphan had no pin, and its file no mapping to store into.
+/// Most orphans are such. One is lost only if it is seen to be dirty, and not for having been lost sight of.
+const NO_MAPPING: i32 = 1;
 
 const WORD: usize = 8;
 /// An entry of an array of addresses, or a list's link to its next member.
@@ -129,7 +132,7 @@ impl Author<'_> {
     /// A page leaves the cache. If it is ours and somebody still has it, it is an orphan.
     pub fn on_drop(&self) -> io::Result<Program> {
         let (layout, maps, mut code) = (self.layout, self.maps, Assembler::default());
-        let [record, missed, end] = code.labels();
+        let [mapped, counted, record, missed, end] = code.labels();
         let (page, inode, pins) = (R6, R7, R8);
         code.load(page, (R1, 0), WORD).store((Stack, KEY), page, WORD);
         code.fetch(R0, page, &[layout.references]);
@@ -144,16 +147,17 @@ impl Author<'_> {
         code.fetch(R0, inode, &[layout.size]).jump_if(R9, IsAtLeast, R0, end);
         code.fetch(R0, inode, &[layout.ino]).store(new!(Orphan, ino), R0, WORD);
         self.count_pins(&mut code, pins, page);
+        code.set(R0, 0).store(new!(Orphan, excused), R0, WORD);
+        code.store(new!(Orphan, excused_by), R0, WORD);
+        // With no mapping, plain references are not direct reads, but such as a socket's after `sendfile`.
+        code.add(inode, layout.storers).fetch(R0, inode, &[POINTER]);
+        code.jump_if(R0, IsNot, inode, mapped).jump_if(pins, IsNot, 0, counted);
+        code.set(R0, NO_MAPPING).store(new!(Orphan, excused_by), R0, WORD);
+        code.jump(counted).here(mapped);
         if layout.counts_references {
-            // Otherwise they are not direct reads, but such as a socket's after `sendfile`.
-            let [counted] = code.labels();
-            code.add(inode, layout.storers).fetch(R0, inode, &[POINTER]);
-            code.jump_if(R0, Is, inode, counted);
             self.add_references(&mut code, pins, page, REFERENCES_OF_A_PURGE);
-            code.here(counted);
         }
-        code.store(new!(Orphan, pins), pins, WORD).set(R0, 0);
-        code.store(new!(Orphan, excused), R0, WORD).store(new!(Orphan, excused_by), R0, WORD);
+        code.here(counted).store(new!(Orphan, pins), pins, WORD);
 
         // An excuse holds while its read is landing.
         code.look_up(&maps.excuses, KEY).jump_if(R0, Is, 0, record).set(R9, R0);
@@ -167,6 +171,7 @@ impl Author<'_> {
         self.count(code.here(record), Count::Orphans, 1);
         code.put(&maps.orphans, KEY, VALUE).jump_if(R0, IsNot, 0, missed).exit(0);
         self.count(code.here(missed), Count::Orphans, -1);
+        code.load(R0, new!(Orphan, excused_by), WORD).jump_if(R0, Is, NO_MAPPING, end);
         self.count(&mut code, Count::Missed, 1);
         code.here(end).exit(0);
         Program::tracing(code)
@@ -294,17 +299,19 @@ impl Author<'_> {
         (page, orphan): (Register, Register),
         [no_orphan, excused, lost]: [Label; 3],
     ) {
-        let [unexcused] = code.labels();
+        let [unexcused, unchanged] = code.labels();
         code.store((Stack, KEY), page, WORD).look_up(&self.maps.orphans, KEY);
         code.jump_if(R0, Is, 0, no_orphan).set(orphan, R0);
         code.load(R0, at!(orphan, Orphan, excused), WORD).jump_if(R0, Is, 0, unexcused);
         code.load(R1, at!(orphan, Orphan, pins), WORD).jump_if(R0, IsAtLeast, R1, excused);
-        code.here(unexcused).fetch(R0, page, &[self.layout.flags]);
-        code.jump_if(R0, HasAnyOf, self.layout.is_dirty, lost);
+        code.here(unexcused);
         // The kernel skips a program that would interrupt itself. So the page may have been freed
         // unseen, and have another use by now.
         code.fetch(R0, page, &[self.layout.index]).load(R1, at!(orphan, Orphan, index), WORD);
-        code.jump_if(R0, IsNot, R1, lost);
+        code.jump_if(R0, Is, R1, unchanged).load(R0, at!(orphan, Orphan, excused_by), WORD);
+        code.jump_if(R0, Is, NO_MAPPING, excused).jump(lost);
+        code.here(unchanged).fetch(R0, page, &[self.layout.flags]);
+        code.jump_if(R0, HasAnyOf, self.layout.is_dirty, lost);
     }
 
     fn count_pins(&self, code: &mut Assembler, to: Register, page: Register) {
