@@ -4,7 +4,7 @@
 beyond 2^62, so that every call had to ask. That left the old end in three cases ([K3](bug-k3-old-size-and-pages.md)), needed a quiet file and could be undone by a reply ([K14](bug-k14-pages-filled-out-of-touch.md)),
 killed appenders ([K16](bug-k16-appender-with-a-size-limit.md)), and took `ptrace`, a range of refused offsets and a look at each reader's stack.
 
-**The choice.** One `FAN_ACCESS_PERM` mark on the file system, which ignores its own event while it is open (`fuse/src/kernel/gate.rs`). The supervisor shuts it 100 ms before the window ends. The daemon *doubts* each open
+**The choice.** One `FAN_ACCESS_PERM` mark on the file system, which ignores its own event while it is open (`fuse-sys/src/gate.rs`). The supervisor shuts it 100 ms before the window ends. The daemon *doubts* each open
 file after a lapse or a void of its tokens, and the gate stays shut from the end of that window until the last has been refreshed. Meanwhile it takes each waiting call from the queue, refreshes that call's file, and lets it go.
 The old design is last whole just before "Hold reads at a gate while out of touch, instead of inflating sizes".
 

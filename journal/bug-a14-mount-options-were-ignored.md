@@ -2,7 +2,7 @@
 
 **How it showed.** `mount.baton` read only its first two arguments. With `-o ro,noexec` it succeeded, and a file of the cluster could be deleted through the mount.
 
-**Fix.** One parser serves fstab and `node.toml` (`fuse/src/kernel/restrictions.rs`). An option is a flag of the mount, is always met, or is refused with the cause before any node starts. An unknown one is refused.
+**Fix.** One parser serves fstab and `node.toml` (`fuse-sys/src/restrictions.rs`). An option is a flag of the mount, is always met, or is refused with the cause before any node starts. An unknown one is refused.
 
 | Question | Chosen | Rejected |
 |---|---|---|

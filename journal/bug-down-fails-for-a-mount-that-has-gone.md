@@ -4,6 +4,6 @@
 
 **Cause.** The test stops a node that it has started by hand, and runs `baton dev down` at once. Both find the mount in the table, and both remove it. The slower one gave an error, and `down` left the rest of its work undone.
 
-**Fix.** A failure to unmount is an error only if that mount is still there (`fuse/src/kernel/mount.rs`). It costs nothing.
+**Fix.** A failure to unmount is an error only if that mount is still there (`fuse-sys/src/mount.rs`). It costs nothing.
 
 **Test.** `down_succeeds_if_somebody_else_removes_a_mount_just_before_it`, in `dev.rs`.

@@ -45,12 +45,12 @@ children inherit, missed orphans that had reset it or were older than the lock, 
 - An opener that had passed the file on and closed it, such as a farm's agent, counted as the job, and its other jobs' orphans were refused.
 - A program that mapped its locked file and closed the descriptor still had the `flock`, and went on when that was lost. A job's mapping of the file now counts like a descriptor.
 - The report of a birth names the parent, so a worker that a job or its orphan had made with `CLONE_PARENT` went on. A socket's filter runs in the thread that forks, so an eBPF
-  filter now notes the true creator (`fuse/src/kernel/forks/creators.rs`). That costs a `bpf` call for each birth.
+  filter now notes the true creator (`fuse-sys/src/forks/creators.rs`). That costs a `bpf` call for each birth.
 - An orphan whose birth was missed went on if it was older than the job, though its forebear had the descriptor too. The first change after a loss now waits for a look at every process's
   descriptors (0.6 s with 600 processes, on an overloaded machine), and whoever may descend from a process that has the lost one is refused. A process whose descriptors
   cannot be read is passed over. If the look hangs, as on a dead NFS server's file it might, changes give `EIO` until the lost lock is closed.
 
-**Found by reading.** Reports that came just after an overflow were read before the numbers had been put right, so they could name a dead process as the parent. They are now dropped, and the test is in `fuse/src/kernel/forks.rs`.
+**Found by reading.** Reports that came just after an overflow were read before the numbers had been put right, so they could name a dead process as the parent. They are now dropped, and the test is in `fuse-sys/src/forks.rs`.
 **With no test:** on the kernels of [F11](bug-f11-execve-could-hang-the-mount.md), a process that is stuck in `execve` holds up the reading of `/proc` at a start, and with it every change while a lost lock is open.
 
 **Before Linux 6.10,** or where `bpf` is denied, the filter cannot ask for its process, and a `CLONE_PARENT` worker went on. There a birth is now on record as made by its parent or by any child of that.

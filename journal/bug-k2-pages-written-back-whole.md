@@ -5,7 +5,7 @@
 
 **Cause.** The kernel sends the whole of a dirty page, and we saved all of it. An unlock did not wait for dirty pages.
 
-**Fix.** While a file is open for reading and writing, each cached page has a *twin*: the bytes last read into it or written from it (`fuse/src/cache/twins.rs`).
+**Fix.** While a file is open for reading and writing, each cached page has a *twin*: the bytes last read into it or written from it (`fuse-coherence/src/pages/twins.rs`).
 Only bytes that differ from the twin are saved, as one write (`client/src/patch.rs`). Up to 16 runs are committed as they are. More are laid over the file's
 current bytes while the write token is held. A write-back never lengthens the file. An unlock first purges the file, which writes its dirty pages back.
 
@@ -38,7 +38,7 @@ loaded. Such a load on another node is also one more cause of a purge, and so of
 
 - *A hang for good, with no fault.* Each fault during a yield could stop a purge, and the next purge took another of 64 threads. With 150 processes faulting on each of two nodes, the yield had no thread
   left, and the faults waited for the yield. Purges that go round reads now have threads of their own, with no limit. Peeks, which reads and yields wait for, no longer queue behind knocks either; that
-  was found by reading. The tests are `stores::hundreds_of_threads_that_fault_during_a_yield_do_not_hang_it` and, for peeks, the first in `fuse/src/cache/door/tests.rs`.
+  was found by reading. The tests are `stores::hundreds_of_threads_that_fault_during_a_yield_do_not_hang_it` and, for peeks, the first in `fuse-coherence/src/size/probe/tests.rs`.
 - *A commit for each dirty page.* After one word was stored into each page of 32 MiB, another node's load waited 16 s, and a mount gives up after 75 s. A yield now takes the write token after eight
   pages, and those who wait are told of its progress, so they do not give up. That load now waits 0.4 s. The tests are `stores::a_yield_of_many_pages_*` and the shard's `tokens::a_claim_hears_of_progress_*`.
 - *Two claimants.* A mount that slept through a change of leader went on reading pages under its old claim, although the new leader had granted another. Stores made when both were in touch again were

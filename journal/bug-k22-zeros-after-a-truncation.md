@@ -5,7 +5,7 @@ into ftrace, beside the `filemap` tracepoints, and stopped the trace at the zero
 
 | Cause | Evidence | Fix |
 |---|---|---|
-| [Zeros](bug-zeros-for-a-preempted-reader.md). A reader had the padded page in hand while we purged it and the size rose | Four traces. The thread that had sent the `READ` passed `mm_filemap_get_pages` 0.1 to 5 ms after its page had been deleted, and other threads had run on its CPU | `fuse/src/cache/readers.rs` |
+| [Zeros](bug-zeros-for-a-preempted-reader.md). A reader had the padded page in hand while we purged it and the size rose | Four traces. The thread that had sent the `READ` passed `mm_filemap_get_pages` 0.1 to 5 ms after its page had been deleted, and other threads had run on its CPU | `fuse-coherence/src/size/readers.rs` |
 | A circle. One read waited in `purge_last_page` for another's page, that one for a late writer, and the writer for the first. After a second `outwait` took the writer for landed | One trace: a second of silence, and then 13,500 zeros | A held read's page is not purged, and a writer that may be waiting for one has not landed |
 | A writer that was held up was trusted to drop a padded page, though it could have passed that and be waiting for its next | Inferred. Twice the zero was among exactly 4,096 bytes, once for all three readers. No trace caught it | The later page is answered first |
 

@@ -18,7 +18,7 @@ All four had zeros from the truncated size to the end of its page, in rounds whe
 
 **Cause.** The page was purged when the smaller size was *learnt*. Nothing kept it from being filled again before the size *landed*, if the file had regrown. Another node's truncation and write do the same.
 
-**Fix** (`fuse/src/cache/falls.rs`). The knock itself purges that page. A read that would bring bytes beyond its size waits until the kernel has that size. If one slips in, the kernel is made to discard the knock's reply.
+**Fix** (`fuse-coherence/src/size/falls.rs`). The knock itself purges that page. A read that would bring bytes beyond its size waits until the kernel has that size. If one slips in, the kernel is made to discard the knock's reply.
 A reader that has the cleared page and has yet to look at the size is a case of [Zeros](bug-zeros-for-a-preempted-reader.md).
 
 | Option | Why not |

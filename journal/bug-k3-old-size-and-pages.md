@@ -91,7 +91,7 @@ wait, a later `open` and `fsync` returned while other nodes had the old bytes. S
 refresh, since the kernel takes no size during a truncation, and two nodes would have waited for each other. And a synchronous `fallocate` never waited.
 
 - The truncation now lets go of the token while it waits, takes it again, and answers with the file's size if that has fallen meanwhile (`fuse/src/ops/truncation.rs`).
-- While it waits it *stands in* for its own node's refreshes (`fuse/src/cache/freeze.rs`). It drops every page but those of held reads, and raises the kernel's size by a store
+- While it waits it *stands in* for its own node's refreshes (`fuse-coherence/src/size/freeze.rs`). It drops every page but those of held reads, and raises the kernel's size by a store
   whose copy fails. A size that is too high does no harm, because it only leads to a read.
 - The kernel writes no page back during a truncation. So if two such calls meet and both nodes have unsaved stores in a mapping, neither can be refreshed. After 4 s one or both give `EIO`,
   with the truncation made. That is listed under [W1](bug-w1-stall-of-a-file-that-is-resized.md).

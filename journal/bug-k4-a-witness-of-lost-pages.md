@@ -4,7 +4,7 @@
 file system's direct read into a mapping still lost its bytes, and `msync` gave 0. Our own reads were refused on a guess, which cut reads into ordinary memory short.
 
 **Rule.** Whoever fills a page that it holds dirties it afterwards, and `folio_mark_dirty` sets the flag even if the page is in no file. So a page that is dropped while it has a
-user, and then becomes dirty, is a lost write. `fuse/src/kernel/witness.rs` has the eBPF programs that see this, and `fuse/src/ops/orphans.rs` what the mount does about it.
+user, and then becomes dirty, is a lost write. `fuse-sys/src/witness.rs` has the eBPF programs that see this, and `fuse/src/ops/orphans.rs` what the mount does about it.
 
 | Tracepoint | Its program |
 |---|---|

@@ -21,6 +21,6 @@ is opened in the same way at once. An `O_PATH` descriptor that it has got cannot
 
 **Tests.** `coherence/ids.rs`: the first for N3, the second for N2. That one is a race: the old code passed 5 s of it, and failed a run with `BATON_RACE_SECONDS=40`.
 `calls/opens.rs` has those for hidden callers. The last shows what is left, and is expected to fail.
-Two probes of one directory's lock once used one name, and so waited for each other. That test is in `fuse/src/cache/door/tests.rs`.
+Two probes of one directory's lock once used one name, and so waited for each other. That test is in `fuse-coherence/src/size/probe/tests.rs`.
 
 **Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.

@@ -26,7 +26,7 @@ was still old after each. Refusing to mount until the dead file system has gone 
 `nor_by_a_process_that_is_hidden_from_the_daemon` shows it, and is expected to fail.
 
 **Under systemd the connection no longer goes.** The daemon puts it in the service's store of descriptors, with the gate, the door and the table that it shares with its supervisor
-(`fuse/src/supervisor/kept.rs`). A successor that finds no supervisor starts one on those. That does what the dead one would have done: it purges, and passes the mount on as after a crash, or ends it.
+(`fuse-coherence/src/shared/kept.rs`). A successor that finds no supervisor starts one on those. That does what the dead one would have done: it purges, and passes the mount on as after a crash, or ends it.
 Nobody need be seen or killed. A table that another binary wrote, or whose mount has been passed on already, is not used, and then the killing above applies.
 The tests are `deposits::*` in `restart`, with a stand-in that speaks `FDSTORE` and `LISTEN_FDS`. It has not been run under systemd itself.
 

@@ -16,7 +16,7 @@ until every thread is frozen. `freeze_task` freezes in place only a thread that 
 
 In a trial with a period of 3 s, the freezer of cgroup v1, which also uses `freeze_task`, finished 3.005 s after the thread began.
 
-**Fix.** The *brake* (`fuse/src/kernel/power.rs`) starts such a thread every second, with a period of 4 s. It reports that period's end once the thread's stack shows the yield. Attributes get a lifetime only if it ends sooner.
+**Fix.** The *brake* (`fuse-sys/src/power.rs`) starts such a thread every second, with a period of 4 s. It reports that period's end once the thread's stack shows the yield. Attributes get a lifetime only if it ends sooner.
 Not even `SIGKILL` can break the promise, so a stopped or dead daemon is covered too. For the same reason the threads have a process of their own: in the daemon they would delay each reload and each end by 4 s.
 The marks are gone, and with them the search of every descriptor, the rule for autosleep, and the need for the host's network namespace.
 

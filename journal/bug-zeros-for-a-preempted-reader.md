@@ -10,7 +10,7 @@ of 889 stalls during growth none gave an old page with a new size, against 14 of
 
 ## The fix
 
-**Between a purge and a rise, each dropped page that reached beyond the size must have been let go of** (`fuse/src/cache/readers.rs`).
+**Between a purge and a rise, each dropped page that reached beyond the size must have been let go of** (`fuse-coherence/src/size/readers.rs`).
 
 1. An eBPF program lists such pages as they leave the cache, whoever drops them. Another reads a page's count of references. If none is in use, the size rises at once.
 2. Otherwise a census looks at every thread of the machine, until each has been seen outside a cached read, or to have finished one. So a pipe's reference holds nobody up. A thread that keeps its CPU shows no stack,

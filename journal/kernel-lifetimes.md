@@ -35,7 +35,7 @@ directory can guard long-lived names. But a file's attributes can be reached thr
 stay short, and `stat` needs them. Most lookups simply became `GETATTR`s. Long names also lose the bound that breaks the
 deadlock between a recall and a local create: a stuck eviction ends when the lifetime does.
 
-**Choice: renew in bulk** (`fuse/src/cache/renewal.rs`). The kernel accepts a lifetime only in a reply, so a thread of the daemon
+**Choice: renew in bulk** (`fuse-coherence/src/ttl/renewal.rs`). The kernel accepts a lifetime only in a reply, so a thread of the daemon
 lists each revisited directory once a window, and one `READDIRPLUS` reply renews every name in it with its attributes. Each
 lifetime is as short as before and as much under a token, so I5 needs no new argument. It costs about 24 ms of CPU a task at
 this pace, which is 1.2% of a core for each mount, and nothing on a mount that has been idle for 30 s. It is bounded at 2,048

@@ -5,7 +5,7 @@ With a task every 2 s each absence has lapsed, so about 300 lookups a task remai
 
 **Floor.** One lookup for each name that the mount has not missed before. With Zipf draws from 5,000 names, that is about 95 in a mount's twelfth task, and it falls towards none.
 
-**Choice** (`fuse/src/cache/absences.rs`). An absence lasts 60 s, from the first miss of its name, if the directory has been quiet for 5 s and has had a miss before.
+**Choice** (`fuse-coherence/src/dentry/negative.rs`). An absence lasts 60 s, from the first miss of its name, if the directory has been quiet for 5 s and has had a miss before.
 A walk checks the directory's permissions before it uses a name there, and their lifetime ends inside the window. So one rule is enough: once no token vouches for the absence, the directory is barred until the kernel has dropped it.
 
 | Event | How the rule is kept |

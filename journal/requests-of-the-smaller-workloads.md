@@ -11,7 +11,7 @@ A throw-away build counted one mount's requests by kind. There were five nodes a
 | `image` | 520 `WRITE`, a quarter of its time; three commits | the same |
 | `tail` | one commit, and two queries by the reader: for the size, and then for the bytes | one query |
 
-Two changes, both in `fuse/src/cache/attributes.rs`:
+Two changes, both in `fuse-coherence/src/attributes.rs`:
 
 | Cause | Change | Requests a task, without `RELEASE` and `IOCTL` |
 |---|---|---|

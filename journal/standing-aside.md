@@ -20,7 +20,7 @@ as available. That is why following had paid [only with every core busy](where-a
 
 The thread stands aside only once a caller has moved away from it, which shows that there are idle CPUs. A watchdog gives it its priority
 back within 2 ms if the caller does not return. If a request was waiting by then, a third thread had the CPU, and it does not try again for a
-second. Leaving the idle class takes root or `CAP_SYS_NICE`; without that, nothing changes (`fuse/src/kernel/aside.rs`).
+second. Leaving the idle class takes root or `CAP_SYS_NICE`; without that, nothing changes (`fuse-sys/src/aside.rs`).
 
 **Figures.** Eight nodes on 14 cores of a 32-core virtual machine whose other cores were overloaded, so every time here is long. In each
 run of paced `shot --fsync` the switch was thrown after every third task. Milliseconds, p50 and p90, of 32 to 48 tasks for each cell:

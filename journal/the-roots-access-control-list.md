@@ -11,7 +11,7 @@ Older kernels lost that mark by accident, until "fs: preserve ACL_DONT_CACHE sta
 | Bind each top directory | They come and go, and a rename between two would give `EXDEV`. |
 | **Put the tree in a directory below FUSE's root, and attach only that** | |
 
-The daemon makes the mount attached nowhere, answers `INIT` and one lookup, and attaches a bind mount of that directory (`fuse/src/kernel/root.rs`). No program can have reached the root above it.
+The daemon makes the mount attached nowhere, answers `INIT` and one lookup, and attaches a bind mount of that directory (`fuse-sys/src/root.rs`). No program can have reached the root above it.
 The rest of the daemon goes on calling the tree's root 1. A successor or supervisor asks the kernel which id it has, so no handover or ledger changed.
 
 **What users see.** The mount table's root is `/tree`, which `findmnt` shows as `baton[/tree]`. The inode number, `..` and `df` are as before.

@@ -14,7 +14,7 @@ We then counted each one's FUSE requests with the kernel's tracepoints, and prof
 
 A start made 4,400 `LOOKUP`s. For five seconds after *any* recall in a directory, its young names got no kernel lifetime. But most recalls
 only mean that a name is being added, which threatens none of those that are there. And dropping a name is cheap unless a local change holds the
-directory's lock. So (`fuse/src/cache/unrest.rs`):
+directory's lock. So (`fuse-coherence/src/dentry/unrest.rs`):
 
 - A name that is found is at risk only once another such name has been recalled there: a young one always, an old one if this mount is changing
   the directory too.

@@ -24,18 +24,16 @@ use std::{
 };
 
 use baton_client::Client;
+use baton_fuse_coherence::{Caches, DOOR};
+use baton_fuse_proto::{
+    abi, convert,
+    request::{Node, Op, Request, UNKNOWN_THREAD},
+};
 use baton_host::{Signal, Time};
 use baton_wire::{Errno, Ino};
 use zerocopy::IntoBytes;
 
 use self::{holder::Holder, limits::Limits};
-use crate::{
-    cache::{Caches, DOOR},
-    kernel::{
-        abi, convert,
-        request::{Node, Op, Request, UNKNOWN_THREAD},
-    },
-};
 
 /// The name behind the door that stands for the open barrier.
 const NAME: &str = "barrier";

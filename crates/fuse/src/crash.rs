@@ -5,26 +5,26 @@
 //! lose. From that the supervisor makes a handover that assumes the worst of everything else. The
 //! session is not passed on, since nobody knows which of its changes were made.
 
-mod absences;
-mod ledger;
 mod queue;
 
 use std::{io, os::fd::OwnedFd};
 
 use baton_client::{Handle, OpenHandle, Stake};
+use baton_fuse_coherence::{
+    self, OpenFile,
+    shared::ledger::{Entry, Pages},
+};
+use baton_fuse_proto::request;
+use baton_fuse_sys::{
+    device::Device,
+    stack::{self, Progress},
+};
 use baton_host::{Map, Time};
 use baton_wire::Ino;
-pub use ledger::{Entry, Ledger, Pages};
 
 use crate::{
-    cache,
     handover::Handover,
-    kernel::{
-        device::Device,
-        request,
-        stack::{self, Progress},
-    },
-    ops::{self, Listings, OpenFile},
+    ops::{self, Listings},
 };
 
 /// Run it in the supervisor, once the daemon's mount thread has gone. `daemon` is its process id
@@ -84,7 +84,7 @@ pub fn salvage(
     let absences = pages.absences.places();
     Ok(Some(Handover {
         features,
-        caches: cache::Handover::after_crash(door, &entries, callers, unused_number),
+        caches: baton_fuse_coherence::Handover::after_crash(door, &entries, callers, unused_number),
         handles: ops::Handover {
             files,
             listings: Listings::after_crash(unused_number),

@@ -16,6 +16,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use baton_fuse_sys::{
+    device::Device,
+    init::Features,
+    mount,
+    processes::{self, FileId},
+};
 use baton_host::Set;
 pub use claim::Claim;
 pub use estate::Estate;
@@ -25,15 +31,7 @@ use rustix::{
     process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
 };
 
-use crate::{
-    descent,
-    kernel::{
-        device::Device,
-        init::Features,
-        mount,
-        processes::{self, FileId},
-    },
-};
+use crate::descent;
 
 /// How long a new mount waits for `/proc`, where a process can be stuck on any file system.
 const SEARCH_LIMIT: Duration = Duration::from_secs(2);

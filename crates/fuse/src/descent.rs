@@ -20,14 +20,14 @@ use std::{
     time::Duration,
 };
 
+use baton_fuse_sys::{
+    forks::Forks,
+    processes::{self, Process},
+};
 use rustix::event::{PollFd, PollFlags, poll};
 
 pub use self::group::Group;
 use self::record::{Birth, Record, Witness};
-use crate::kernel::{
-    forks::Forks,
-    processes::{self, Process},
-};
 
 /// A burst of births is read in one go. A crash loses at most the last such batch.
 const BATCH_EVERY: Duration = Duration::from_millis(50);

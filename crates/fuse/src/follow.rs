@@ -12,13 +12,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::thread::{CpuSet, sched_setaffinity};
-
-use crate::kernel::{
+use baton_fuse_proto::{
     abi::flag,
-    aside,
     request::{Op, Request},
 };
+use baton_fuse_sys::aside;
+use rustix::thread::{CpuSet, sched_setaffinity};
 
 /// A thread is followed once it has made this many requests with no other thread's between them.
 const STREAK_MIN: u32 = 8;
@@ -182,13 +181,13 @@ fn is_safe_to_look(op: &Op) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use zerocopy::IntoBytes;
-
-    use super::*;
-    use crate::kernel::{
+    use baton_fuse_proto::{
         abi::{InHeader, opcode},
         request::decode,
     };
+    use zerocopy::IntoBytes;
+
+    use super::*;
 
     #[test]
     fn a_caller_that_may_be_inside_execve_is_not_looked_at() {

@@ -5,6 +5,9 @@
 
 use std::io;
 
+use baton_fuse_coherence;
+use baton_fuse_proto::request::Node;
+use baton_fuse_sys::init::Features;
 use baton_wire::{Level, Since, WIRE_VERSION, decode, encode, fs::Name};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -12,11 +15,7 @@ use serde_reflection::{
     ContainerFormat, Format, FormatHolder, Named, Tracer, TracerConfig, VariantFormat,
 };
 
-use crate::{
-    cache,
-    kernel::{init::Features, request::Node},
-    ops,
-};
+use crate::ops;
 
 /// Raise it if a field of [`Handover`] comes to mean something else, in the same layout.
 const MEANING: u32 = 1;
@@ -63,7 +62,7 @@ fn drop_unread_in(variant: &mut VariantFormat) {
 pub struct Handover {
     /// `INIT` comes only once.
     pub features: Features,
-    pub caches: cache::Handover,
+    pub caches: baton_fuse_coherence::Handover,
     pub handles: ops::Handover,
     pub client: baton_client::Handover,
     /// Requests that were read and not answered, as the kernel wrote them, in order.
@@ -74,7 +73,7 @@ pub struct Handover {
     /// The threads that are yet to act on a crashed daemon's reply, and the directories of its names.
     #[serde(with = "Since::<7>")]
     pub late_callers: Vec<(u32, Node)>,
-    /// The [lasting absences](cache::absences) that a crashed daemon could not take back.
+    /// The [lasting absences](baton_fuse_coherence::absences) that a crashed daemon could not take back.
     #[serde(with = "Since::<7>")]
     pub absences: Vec<(Node, Name)>,
 }

@@ -1,37 +1,39 @@
 //! The adapter between the Linux kernel and a BatonFS client.
 //!
-//! - `kernel` speaks the `/dev/fuse` protocol and knows nothing of tokens.
-//! - `cache` knows what the kernel has cached, and takes it back when a token is recalled.
+//! It rests on three crates. [`baton_fuse_proto`] is the protocol, and [`baton_fuse_sys`] the system calls;
+//! neither knows of tokens. [`baton_fuse_coherence`] knows what the kernel has cached, and takes it back when
+//! a token is recalled.
+//!
 //! - `ops` turns each request into calls on the client.
+//! - `link` is the way back: the client's recalls and refreshes.
 //! - `barrier` makes `syncfs` wait for the client's buffers.
 //! - `session` reads requests, on the mount role's own thread.
 //! - `follow` moves that thread to a busy caller's CPU.
 //! - `life` is how that begins and ends, and `handover` what one daemon leaves to the next.
 //! - `crash` makes up for a handover that was never written.
 //! - `dead_mounts` deals with the programs that still use a mount which no daemon has taken over.
-//! - `snapshots` is a second, read-only mount, which needs only `kernel`.
+//! - `snapshots` is a second, read-only mount, which needs no coherence.
 //! - `supervisor` is a second process, which shuts the gate and drops mapped pages when this one goes
 //!   silent, and keeps the mount between two daemons.
 //!
 //! `docs/semantics.md` says what programs may rely on.
 
 mod barrier;
-mod cache;
 mod crash;
 mod dead_mounts;
 mod descent;
 mod follow;
 mod handover;
-mod kernel;
 mod life;
+mod link;
 mod ops;
 mod session;
 mod snapshots;
 mod supervisor;
 
 pub use barrier::holder::{HOLDER_COMMAND, hold_barriers};
-pub use handover::format as handover_format;
-pub use kernel::{
+pub use baton_fuse_coherence::shared::{Supervisor, kept::Kept};
+pub use baton_fuse_sys::{
     mount::{abort, unmount},
     power::{BRAKE_COMMAND, delay_suspends},
     remains::abort_remains,
@@ -39,7 +41,8 @@ pub use kernel::{
     seal::{seal, unseal},
     sleeve::SLEEVE_EXTENSION,
 };
+pub use handover::format as handover_format;
 pub use life::{Options, Order, serve, vet_mount};
 pub use ops::{WARMING, WARMING_LASTS, stores_xattr};
 pub use snapshots::SnapshotMount;
-pub use supervisor::{Kept, Supervisor, supervise};
+pub use supervisor::supervise;

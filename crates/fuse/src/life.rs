@@ -9,6 +9,17 @@ use std::{
 };
 
 use baton_client::Client;
+use baton_fuse_coherence::{
+    Caches,
+    shared::{
+        Supervisor,
+        kept::{self, Kept},
+        watch::Watch,
+    },
+};
+use baton_fuse_sys::{
+    connection::Connection, gate::Gate, init::Features, mount, restrictions::Restrictions,
+};
 use baton_host::{Either, Host, race};
 use baton_wire::{Errno, Ino, Level, fs::SetAttr, timing::PATIENCE};
 use futures::{
@@ -21,17 +32,14 @@ use futures::{
 use rustix::process::{getegid, geteuid};
 
 use crate::{
-    cache::{Caches, Link},
     dead_mounts::{self, Estate},
     descent,
     handover::Handover,
-    kernel::{
-        connection::Connection, gate::Gate, init::Features, mount, restrictions::Restrictions,
-    },
+    link::Link,
     ops::{Filesystem, Gatekeeper, Holders, vet_witness},
     session::Session,
     snapshots::SnapshotMount,
-    supervisor::{self, Inheritance, Kept, Supervisor, Watch, kept},
+    supervisor::{self, Inheritance},
 };
 
 /// The version of an inode that has never changed.

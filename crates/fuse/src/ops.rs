@@ -35,9 +35,11 @@ use std::{cell::RefCell, rc::Rc};
 
 pub use attrs::{WARMING, WARMING_LASTS, stores_xattr};
 use baton_client::{Client, Handle};
+use baton_fuse_coherence::{Caches, DOOR, OpenFile, TIDY_EVERY};
+use baton_fuse_proto::request::{Node, Op, Request, UNKNOWN_THREAD};
+use baton_fuse_sys::pool::Pool;
 use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, Ino, activity::Activity};
-pub use files::{OpenFile, OpenFlags};
 pub use gate::Gatekeeper;
 pub use holders::Holders;
 pub use listing::Listings;
@@ -45,15 +47,7 @@ pub use orphans::vet_witness;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::{
-    barrier::Barriers,
-    cache::{Caches, DOOR, TIDY_EVERY},
-    kernel::{
-        pool::Pool,
-        request::{Node, Op, Request, UNKNOWN_THREAD},
-    },
-    supervisor::HOLD_APPENDS,
-};
+use crate::{barrier::Barriers, supervisor::HOLD_APPENDS};
 
 const COPIERS_MAX: usize = 8;
 

@@ -13,17 +13,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use baton_fuse_proto::request::{self, Op, Request};
+use baton_fuse_sys::connection::Connection;
 use bytes::Bytes;
 
-use crate::{
-    barrier::Barriers,
-    follow::Follower,
-    kernel::{
-        connection::Connection,
-        request::{self, Op, Request},
-    },
-    ops::Filesystem,
-};
+use crate::{barrier::Barriers, follow::Follower, ops::Filesystem};
 
 /// How long requests may keep the thread from its other tasks, such as renewals and recalls.
 const TURN: Duration = Duration::from_micros(200);

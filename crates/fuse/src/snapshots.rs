@@ -13,17 +13,17 @@ use std::{
     sync::Arc,
 };
 
+use baton_fuse_proto::{
+    abi::feature::{FLOCK_LOCKS, POSIX_LOCKS},
+    request,
+};
+use baton_fuse_sys::{
+    connection::Connection, device::Device, init, mount, restrictions::Restrictions,
+};
 use baton_snapshot::Reader;
 use futures::{FutureExt, channel::oneshot};
 
 use self::ops::Server;
-use crate::kernel::{
-    abi::feature::{FLOCK_LOCKS, POSIX_LOCKS},
-    connection::Connection,
-    device::Device,
-    init, mount, request,
-    restrictions::Restrictions,
-};
 
 /// It is unmounted when dropped.
 pub struct SnapshotMount {

@@ -3,7 +3,7 @@
 //! The kernel never checks a lifetime before it serves a mapping or a splice, so a stopped or
 //! cut-off daemon would leave old bytes readable for ever. The daemon therefore publishes, in
 //! shared memory, the end of its window and the files that are open. Just before the window
-//! ends the supervisor shuts the [gate](crate::kernel::gate), so that no file seems to end early. As it
+//! ends the supervisor shuts the [gate](baton_fuse_sys::gate), so that no file seems to end early. As it
 //! ends it drops their pages, and the next touch waits for the daemon. It drops all attributes too, so
 //! that the kernel discards the replies that callers have yet to act on.
 //!
@@ -14,16 +14,11 @@
 mod alarm;
 mod appenders;
 mod ending;
-mod holders;
-pub mod kept;
 mod purger;
 mod succession;
-mod table;
 mod warden;
-mod watch;
 
 use std::{
-    ffi::OsString,
     io,
     os::fd::OwnedFd,
     path::PathBuf,
@@ -34,31 +29,24 @@ use std::{
 };
 
 pub use appenders::HOLD_APPENDS;
+use baton_fuse_coherence::{
+    WAKE_MARGIN,
+    shared::{
+        MOUNTPOINT_VARIABLE,
+        kept::{self, Kept},
+        ledger::{Entry, Pages},
+        now,
+        table::{Shared, Table},
+    },
+};
+use baton_fuse_sys::{device::Device, mount};
 use baton_host::Time;
 use baton_wire::{Ino, fs::Kind, timing::WINDOW};
-pub use holders::Holder;
-pub use kept::Kept;
-use rustix::{
-    process::{Pid, PidfdFlags, pidfd_open},
-    time::{ClockId, clock_gettime},
-};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 pub use succession::{Inheritance, inherit, vet_inheritance};
-pub use table::Uses;
-pub use watch::Watch;
 
-use self::{
-    alarm::Alarm,
-    purger::Purger,
-    succession::Keeper,
-    table::{Shared, Table},
-    warden::Warden,
-};
-use crate::{
-    cache::WAKE_MARGIN,
-    crash,
-    dead_mounts::Estate,
-    kernel::{device::Device, mount},
-};
+use self::{alarm::Alarm, purger::Purger, succession::Keeper, warden::Warden};
+use crate::{crash, dead_mounts::Estate};
 
 /// How often pages are dropped again while the daemon stays outside its window.
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
@@ -67,21 +55,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long before other nodes may go on the gate is shut, and appends are held. A call that meets the gate
 /// in that time goes on at once.
 pub const LEAD: Duration = Duration::from_millis(100);
-const MOUNTPOINT_VARIABLE: &str = "BATON_SUPERVISED_MOUNT";
-
-/// How to start the supervisor: this same program, in a way that makes it call [`supervise`].
-#[derive(Clone, Debug)]
-pub struct Supervisor {
-    pub args: Vec<OsString>,
-    pub env: Vec<(&'static str, OsString)>,
-    /// Where to record its process id.
-    pub pid_file: Option<PathBuf>,
-    /// Tells this node from every other, of any cluster. Only a daemon with the same number can
-    /// take the mount over.
-    pub owner: u64,
-    /// Keep the mount for a successor even if this daemon crashes.
-    pub survives_crashes: bool,
-}
 
 /// The body of the supervisor process. Call it before starting any thread. `stand_in` runs a
 /// daemon that is known to work, in case the intended successor does not.
@@ -201,11 +174,11 @@ fn watch_over(
 
 /// This also voids the replies that callers have yet to act on. And it puts every cached name out of
 /// reach, since a walk checks a directory's permissions before it uses a name there.
-fn drop_attributes(ledger: &crash::Pages, device: &Device) {
+fn drop_attributes(ledger: &Pages, device: &Device) {
     device.drop_attr(Ino::ROOT.into());
     for are_directories in [true, false] {
         for entry in ledger.entries() {
-            if let crash::Entry::References { node, kind, .. } = entry
+            if let Entry::References { node, kind, .. } = entry
                 && (kind == Kind::Dir) == are_directories
             {
                 device.drop_attr(node);
@@ -231,9 +204,4 @@ fn legacy(
     // One may have begun only just now.
     let over = Time(shared.table().window_end.load(SeqCst)).max(now() + WINDOW - WAKE_MARGIN);
     Some((handover.encode(), over))
-}
-
-fn now() -> Time {
-    let time = clock_gettime(ClockId::Boottime);
-    Time(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
 }

@@ -107,7 +107,7 @@ fn unlinks_on_many_mounts_do_not_wait_for_each_others_lifetimes() {
     const WORKERS: usize = 15;
     const FILES: usize = 6;
     let cluster = &Cluster::empty();
-    cluster.sh("BATON_LOG=info,baton_fuse::cache::eviction=debug baton dev up .");
+    cluster.sh("BATON_LOG=info,baton_fuse_coherence::dentry::invalidation=debug baton dev up .");
     let on_every_worker = |burst: u64, work: &(dyn Fn(PathBuf, usize) -> Duration + Sync)| {
         thread::scope(|scope| {
             let dir = |worker: usize| cluster.mount(worker % 5).join(burst.to_string());

@@ -13,9 +13,8 @@ use std::{
     time::Duration,
 };
 
+use baton_fuse_sys::{caller, device::Device, pool::Pool};
 use baton_host::{Host, Set, Time};
-
-use crate::kernel::{caller, device::Device, pool::Pool};
 
 const HIERARCHY: &str = "/sys/fs/cgroup/memory";
 /// A group with no limit shows one of nearly 2^63.

@@ -10,18 +10,16 @@ use std::{
     time::{Duration, Instant},
 };
 
+use baton_fuse_proto::{
+    abi::{RESENT, flag},
+    request::{self, Op, Request},
+};
+use baton_fuse_sys::{caller, connection::BUFFER_LEN, device::Device};
 use baton_wire::Errno;
 use bytes::Bytes;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno as OsError,
-};
-
-use crate::kernel::{
-    abi::{RESENT, flag},
-    connection::BUFFER_LEN,
-    device::Device,
-    request::{self, Op, Request},
 };
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
@@ -50,7 +48,8 @@ pub fn take_over(device: &Device, daemon: Option<(u32, &OwnedFd)>) -> io::Result
             let Some((request, op)) = request::decode(&message) else { continue };
             let is_repeat = request.unique & RESENT != 0 && changes_something(&op);
             if is_repeat
-                || (can_fail(&op) && daemon.is_some_and(|(pid, _)| request.is_from_process(pid)))
+                || (can_fail(&op)
+                    && daemon.is_some_and(|(pid, _)| caller::is_from_process(&request, pid)))
             {
                 queue.fail(device, &request, &op);
             } else {

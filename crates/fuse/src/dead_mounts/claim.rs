@@ -1,12 +1,10 @@
 //! Who has taken a lock.
 
+use baton_fuse_sys::processes::{self, FileId, Process};
 use baton_wire::Ino;
 use rustix::process::geteuid;
 
-use crate::{
-    descent::{Group, Pedigree},
-    kernel::processes::{self, FileId, Process},
-};
+use crate::descent::{Group, Pedigree};
 
 /// A job has locked a file through a handle.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

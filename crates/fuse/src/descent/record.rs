@@ -8,13 +8,12 @@ use std::{
     sync::Arc,
 };
 
-use baton_host::{Map, Set};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
-
-use crate::kernel::{
+use baton_fuse_sys::{
     forks::Forks,
     processes::{self, Process},
 };
+use baton_host::{Map, Set};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// A longer line is cut, so that a program that keeps forking and exiting fills no memory.
 pub const GENERATIONS_MAX: usize = 1024;

@@ -8,20 +8,20 @@
 use std::{rc::Rc, sync::LazyLock};
 
 use baton_client::{Handle, Piece};
+use baton_fuse_coherence::{Ends, Need, OpenFlags};
+use baton_fuse_proto::{
+    abi::{self, flag},
+    request::{Node, Op, Request, UNKNOWN_THREAD},
+};
+use baton_fuse_sys::{
+    buffer::{Batch, Submitted},
+    call::{Call, Length, Write},
+    init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
+};
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
 
-use super::{Filesystem, Result, files::OpenFlags};
-use crate::{
-    cache::{Ends, Need},
-    kernel::{
-        abi::{self, flag},
-        buffer::{Batch, Submitted},
-        call::{Call, Length, Write},
-        init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
-        request::{Node, Op, Request, UNKNOWN_THREAD},
-    },
-};
+use super::{Filesystem, Result};
 
 /// The kernel cuts a call once it has this many parts of pages. An admin can lower the number.
 static PARTS_MAX: LazyLock<u64> = LazyLock::new(|| {

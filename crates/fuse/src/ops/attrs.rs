@@ -2,6 +2,9 @@
 
 use std::{rc::Rc, time::Duration};
 
+use baton_fuse_coherence::{Errand, Need, Tick};
+use baton_fuse_proto::{abi, convert, request::Request};
+use baton_fuse_sys::caller;
 use baton_wire::{
     Errno,
     fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
@@ -9,10 +12,6 @@ use baton_wire::{
 use bytes::Bytes;
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::{Errand, Need, Tick},
-    kernel::{abi, caller, convert, request::Request},
-};
 
 /// How often attributes are fetched again because the file was truncated meanwhile.
 const SETTLE_TRIES: usize = 64;

@@ -15,6 +15,9 @@ use std::{
 };
 
 use baton_client::Reservation;
+use baton_fuse_coherence::OpenFlags;
+use baton_fuse_proto::request::{Op, Request};
+use baton_fuse_sys::caller;
 use baton_host::{Map, Signal, Time};
 use baton_wire::{
     Errno, Ino,
@@ -23,11 +26,7 @@ use baton_wire::{
 use futures::future::join;
 use zerocopy::IntoBytes;
 
-use super::{Filesystem, Result, files::OpenFlags, names::Occasion};
-use crate::kernel::{
-    caller,
-    request::{Op, Request},
-};
+use super::{Filesystem, Result, names::Occasion};
 
 /// Creates by different threads that follow each other this closely may be queueing for the lock.
 const QUEUEING_WITHIN: Duration = Duration::from_millis(10);

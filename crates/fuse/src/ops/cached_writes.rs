@@ -12,20 +12,18 @@
 
 use std::{cell::RefCell, ops::Range};
 
+use baton_fuse_coherence::Inode;
+use baton_fuse_proto::{
+    abi::{IoIn, flag},
+    request::Request,
+};
+use baton_fuse_sys::witness::Unseen;
 use baton_host::{Map, Signal};
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
 use rustix::param::page_size;
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::Inode,
-    kernel::{
-        abi::{IoIn, flag},
-        request::Request,
-        witness::Unseen,
-    },
-};
 
 /// The writer has its file's lock, so each file has one at most.
 #[derive(Default)]

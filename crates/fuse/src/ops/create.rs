@@ -2,6 +2,12 @@
 
 use std::{cell::RefCell, time::Duration};
 
+use baton_fuse_coherence::OpenFlags;
+use baton_fuse_proto::{
+    abi,
+    request::{Request, UNKNOWN_THREAD},
+};
+use baton_fuse_sys::caller::{self, Capability};
 use baton_host::{Map, Time};
 use baton_wire::{
     Errno, Ino,
@@ -11,14 +17,8 @@ use zerocopy::IntoBytes;
 
 use super::{
     Filesystem, Result,
-    files::OpenFlags,
     names::{Occasion, new_inode},
     rights::{READ, WRITE},
-};
-use crate::kernel::{
-    abi,
-    caller::{self, Capability},
-    request::{Request, UNKNOWN_THREAD},
 };
 
 /// How often the name may come and go between our attempts to create it and to open it.

@@ -1,15 +1,13 @@
 //! Following a directory to a name under which the kernel has another, for `cache::exchanges`.
 
+use baton_fuse_coherence::{Door, Outcome};
+use baton_fuse_proto::request::{Node, Op, Request};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Name},
 };
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::{Door, Outcome},
-    kernel::request::{Node, Op, Request},
-};
 
 impl Filesystem {
     /// `None` if a lookup of the directory's new name is the way to move it.

@@ -8,13 +8,14 @@
 use std::{pin::pin, rc::Rc};
 
 use baton_client::{Handle, Stake};
-use baton_wire::{Errno, Ino, SessionId};
-
-use super::{Filesystem, Result, attrs::is_foreign, files::OpenFlags};
-use crate::kernel::{
+use baton_fuse_coherence::OpenFlags;
+use baton_fuse_proto::{
     abi::{SizeOut, flag, set},
     request::{Op, Request},
 };
+use baton_wire::{Errno, Ino, SessionId};
+
+use super::{Filesystem, Result, attrs::is_foreign};
 
 /// On whose behalf a request would change the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,13 +161,13 @@ impl Filesystem {
 
 #[cfg(test)]
 mod tests {
-    use zerocopy::IntoBytes;
-
-    use super::*;
-    use crate::kernel::{
+    use baton_fuse_proto::{
         abi::{self, opcode::*},
         request::decode,
     };
+    use zerocopy::IntoBytes;
+
+    use super::*;
 
     /// A request whose every word of arguments has this value.
     fn op(opcode: u32, byte: u8) -> Op {

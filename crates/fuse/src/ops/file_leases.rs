@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
+use baton_fuse_proto::{
+    convert,
+    request::{Op, Request},
+};
+use baton_fuse_sys::file_leases::REFUSAL;
 use baton_wire::{Errno, Ino};
 
 use super::{Filesystem, Result, programs::Use};
-use crate::kernel::{
-    convert,
-    file_leases::REFUSAL,
-    request::{Op, Request},
-};
 
 /// How long a writer waits for a holder to give its lease up. Linux's own 45 s would fail that writer's `close`.
 const BREAK_TIME: Duration = Duration::from_secs(1);

@@ -5,24 +5,21 @@
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
-use baton_client::{Access, Claim, Contact, Handle, Hold, Stake};
+use baton_client::{Claim, Contact, Handle, Hold, Stake};
+use baton_fuse_coherence::{IN_THE_WAY, Inode, Need, OpenFile, OpenFlags, Shield};
+use baton_fuse_proto::{
+    abi::{self, flag},
+    request::Request,
+};
+use baton_fuse_sys::caller;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
 };
 use bytes::Bytes;
 use futures::FutureExt;
-use serde::{Deserialize, Serialize};
 
 use super::{Filesystem, Result, programs::Use};
-use crate::{
-    cache::{IN_THE_WAY, Inode, Need, Shield},
-    kernel::{
-        abi::{self, flag},
-        caller,
-        request::Request,
-    },
-};
 
 /// How long after a recall or a truncation a file is opened past the page cache.
 const COOL_DOWN: Duration = Duration::from_secs(5);
@@ -33,98 +30,6 @@ const COPIED_APART: usize = 256 * 1024;
 /// The same while [`MANY_READS`] are unanswered, when a copier is usually awake already.
 const COPIED_APART_WHEN_BUSY: usize = 32 * 1024;
 const MANY_READS: usize = 4;
-/// The kernel's mark on the open that `execve` makes.
-const FOR_EXEC: i32 = 0x20;
-/// Where the opener is in the ledger's word. A thread's id has at most 22 bits.
-const OPENER_SHIFT: u32 = 34;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct OpenFlags {
-    flags: i32,
-    /// Truncating must clear the set-id bits.
-    unprivileged: bool,
-}
-
-impl OpenFlags {
-    pub fn new(flags: u32, open_flags: u32) -> Self {
-        Self { flags: flags as i32, unprivileged: open_flags & flag::OPEN_KILL_SUIDGID != 0 }
-    }
-
-    pub fn has(self, flag: i32) -> bool {
-        self.flags & flag != 0
-    }
-
-    pub fn reads(self) -> bool {
-        self.flags & libc::O_ACCMODE != libc::O_WRONLY
-    }
-
-    pub fn writes(self) -> bool {
-        self.flags & libc::O_ACCMODE != libc::O_RDONLY
-    }
-
-    pub fn runs(self) -> bool {
-        self.has(FOR_EXEC)
-    }
-
-    /// A shared mapping can be written only through a handle that can also read.
-    pub fn may_store(self) -> bool {
-        self.reads() && self.writes()
-    }
-
-    /// Whether changes made through the handle need not show on other nodes before its `close`.
-    pub fn settles_at_close(self) -> bool {
-        self.writes() && !self.has(libc::O_DSYNC)
-    }
-
-    pub fn access(self) -> Access {
-        Access { read: self.reads(), write: self.writes(), sync: self.has(libc::O_DSYNC) }
-    }
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct OpenFile {
-    flags: OpenFlags,
-    direct: bool,
-    has_written: bool,
-    /// A lock has been asked for through it.
-    pub has_locked: bool,
-    /// The thread that opened it.
-    pub opener: u32,
-    /// Since the last `FLUSH` it has been written through a descriptor, whose `close` will send another.
-    #[serde(skip)]
-    awaits_flush: bool,
-}
-
-impl OpenFile {
-    pub fn flags(self) -> OpenFlags {
-        self.flags
-    }
-
-    pub fn is_direct(self) -> bool {
-        self.direct
-    }
-
-    /// For the ledger. What it leaves out mattered only at the open, or only spares some work.
-    pub fn to_word(self) -> u64 {
-        u64::from(self.opener) << OPENER_SHIFT
-            | u64::from(self.flags.flags as u32) << 2
-            | u64::from(self.has_locked) << 1
-            | u64::from(self.direct)
-    }
-
-    pub fn from_word(word: u64) -> Self {
-        let flags = OpenFlags::new((word >> 2) as u32, 0);
-        Self {
-            flags,
-            direct: word & 1 != 0,
-            has_written: false,
-            has_locked: word & 2 != 0,
-            opener: (word >> OPENER_SHIFT) as u32,
-            awaits_flush: false,
-        }
-    }
-}
-
 impl Filesystem {
     pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);

@@ -1,4 +1,4 @@
-//! The daemon's part at the [gate](crate::kernel::gate): it puts that up, and answers the calls that wait
+//! The daemon's part at the [gate](baton_fuse_sys::gate): it puts that up, and answers the calls that wait
 //! there. Each goes on once the mount is in touch and its own file has been refreshed.
 
 mod copies;
@@ -15,6 +15,17 @@ use std::{
     },
 };
 
+use baton_fuse_coherence::{Caches, shared::kept};
+use baton_fuse_proto::{
+    abi::FlushIn,
+    request::{Op, Request, UNKNOWN_THREAD},
+};
+use baton_fuse_sys::{
+    caller,
+    gate::{self, Gate, Waiter},
+    mount,
+    pool::Pool,
+};
 use baton_host::Signal;
 use baton_wire::{
     Errno, Ino,
@@ -23,17 +34,6 @@ use baton_wire::{
 use tokio::io::{Interest, unix::AsyncFd};
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::Caches,
-    kernel::{
-        abi::FlushIn,
-        gate::{self, Gate, Waiter},
-        mount,
-        pool::Pool,
-        request::{Op, Request, UNKNOWN_THREAD},
-    },
-    supervisor::kept,
-};
 
 pub struct Gatekeeper {
     gate: AsyncFd<Arc<Gate>>,
@@ -167,7 +167,8 @@ impl Filesystem {
     pub(super) async fn await_gate(&self, request: &Request, op: &Op) -> Result {
         match &self.gatekeeper {
             Some(keeper) if !keeper.is_up.get() && matches!(op, Op::GetAttr(_)) => {
-                let may_pass = || keeper.is_up.get() || request.is_from_process(process::id());
+                let may_pass =
+                    || keeper.is_up.get() || caller::is_from_process(request, process::id());
                 let passed =
                     Box::pin(self.host().timeout(PATIENCE, keeper.changed.until(may_pass)));
                 passed.await.map_err(|_| {

@@ -24,6 +24,17 @@ use std::{
 };
 
 use baton_client::{Client, Handle};
+use baton_fuse_proto::{
+    convert,
+    request::{Op, Request},
+};
+use baton_fuse_sys::{
+    caller,
+    device::Device,
+    mount,
+    pool::Pool,
+    processes::{self, Descriptor, FileId, Process},
+};
 use baton_host::{Map, Set};
 use baton_wire::{Errno, Ino, timing::PATIENCE};
 use futures::{FutureExt, channel::oneshot, future::LocalBoxFuture};
@@ -33,14 +44,6 @@ use super::{Filesystem, Result};
 use crate::{
     dead_mounts::{Claim, DeadLocks, DeadMount, Estate},
     descent::{self, Group, Pedigree},
-    kernel::{
-        convert,
-        device::Device,
-        mount,
-        pool::Pool,
-        processes::{self, Descriptor, FileId, Process},
-        request::{Op, Request},
-    },
 };
 
 const CLEARED_MAX: usize = 4096;
@@ -294,7 +297,7 @@ impl Filesystem {
     /// Serves what an [`Inspection`] does with its copy of a descriptor. `None` for any other request.
     pub(super) fn answer_inspection(&self, request: &Request, op: &Op) -> Option<Result> {
         let is_ours =
-            || self.holders.is_inspecting() && request.is_from_process(std::process::id());
+            || self.holders.is_inspecting() && caller::is_from_process(request, std::process::id());
         match op {
             Op::TestLock(args) if is_ours() => {
                 Some(match self.client.lost_locks().contains_key(&Handle(args.handle)) {

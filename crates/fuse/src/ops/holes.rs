@@ -1,13 +1,11 @@
 //! `SEEK_DATA` and `SEEK_HOLE`.
 
 use baton_client::{Handle, Sought};
+use baton_fuse_coherence::Inode;
+use baton_fuse_proto::{abi, request::Request};
 use baton_wire::Errno;
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::Inode,
-    kernel::{abi, request::Request},
-};
 
 impl Filesystem {
     pub(super) async fn seek(&self, request: &Request, args: &abi::SeekIn) -> Result {

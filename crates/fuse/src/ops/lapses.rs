@@ -1,9 +1,18 @@
-//! Catching up with the files that were [open during a lapse](crate::cache::Caches::may_be_behind), and
+//! Catching up with the files that were [open during a lapse](baton_fuse_coherence::Caches::may_be_behind), and
 //! with the calls that have taken the kernel's size for one meanwhile.
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_client::REFRESHES_MAX;
+use baton_fuse_coherence::{Inode, STEP_LIMIT};
+use baton_fuse_proto::{
+    abi::flag,
+    request::{Node, Op, Request},
+};
+use baton_fuse_sys::{
+    call::Call,
+    reckoning::{Origin, range_from_end},
+};
 use baton_wire::{
     Errno, Ino,
     fs::{Lock, LockFamily},
@@ -15,16 +24,7 @@ use futures::{
 };
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::{Inode, STEP_LIMIT},
-    kernel::{
-        abi::flag,
-        call::Call,
-        reckoning::{Origin, range_from_end},
-        request::{Node, Op, Request},
-    },
-    supervisor::LEAD,
-};
+use crate::supervisor::LEAD;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// It outlasts the election of a leader, and the window for which that may show nothing.

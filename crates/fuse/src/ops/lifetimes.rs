@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use baton_fuse_coherence::{Change, DEPTH_MAX, Errand};
+use baton_fuse_proto::{
+    abi, convert,
+    request::{Node, Op, Request},
+};
 use baton_host::Time;
 use baton_wire::{
     Errno, Ino,
@@ -10,13 +15,6 @@ use baton_wire::{
 use zerocopy::IntoBytes;
 
 use super::{Filesystem, Gatekeeper, Result, attrs::is_foreign};
-use crate::{
-    cache::{Change, DEPTH_MAX, Errand},
-    kernel::{
-        abi, convert,
-        request::{Node, Op, Request},
-    },
-};
 
 impl Filesystem {
     /// Until when the kernel may keep these attributes. Ask with no await before the reply.

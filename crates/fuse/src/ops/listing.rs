@@ -6,6 +6,8 @@
 use std::rc::Rc;
 
 use baton_client::Listing;
+use baton_fuse_coherence::{FINISHED, Lifetimes, Need, UNFINISHED};
+use baton_fuse_proto::{abi, convert, request::Request};
 use baton_host::Map;
 use baton_wire::{
     Errno,
@@ -17,10 +19,6 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::{Filesystem, Result, names::Occasion};
-use crate::{
-    cache::{FINISHED, Lifetimes, Need, UNFINISHED},
-    kernel::{abi, convert, request::Request},
-};
 
 /// The cookies of `.` and `..`.
 const DOT: u64 = 1;

@@ -3,12 +3,12 @@
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 use baton_client::{Handle, Stake};
+use baton_fuse_proto::{abi, convert, request::Request};
 use baton_host::Signal;
 use baton_wire::fs::{Lock, LockMode};
 use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
-use crate::kernel::{abi, convert, request::Request};
 
 pub(super) type Interrupt = oneshot::Sender<()>;
 

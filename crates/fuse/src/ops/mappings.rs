@@ -3,21 +3,23 @@
 use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_client::{Claim, Handle, Stake};
+use baton_fuse_coherence::{Freeze, Inode, Need, size_refused};
+use baton_fuse_proto::{
+    abi,
+    request::{Op, Request},
+};
+use baton_fuse_sys::{
+    borrow,
+    call::Call,
+    caller,
+    processes::{Descriptor, FileId},
+};
 use baton_host::race;
 use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::{Freeze, Inode, Need, size_refused},
-    kernel::{
-        abi, borrow,
-        call::Call,
-        processes::{Descriptor, FileId},
-        request::{Op, Request},
-    },
-};
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// How long a refresh waits for reads, before it goes round them.
@@ -121,8 +123,9 @@ impl Filesystem {
 
     /// Serves the `close` of that descriptor's copy. It is no program's, and so reports no loss and ends no lock.
     pub(super) fn answer_borrower(&self, request: &Request, op: &Op) -> Option<Result> {
-        let is_ours =
-            || self.caches.borrowers.is_busy() && request.is_from_process(std::process::id());
+        let is_ours = || {
+            self.caches.borrowers.is_busy() && caller::is_from_process(request, std::process::id())
+        };
         (matches!(op, Op::Flush(_)) && is_ours()).then(|| self.done(request))
     }
 

@@ -3,12 +3,11 @@
 use std::{cell::RefCell, rc::Rc};
 
 use baton_client::Client;
+use baton_fuse_proto::request::Op;
 use baton_wire::{
     Role,
     activity::{Activity, GetActivity, Work},
 };
-
-use crate::kernel::request::Op;
 
 /// Starts answering questions about the totals, which the caller keeps up.
 pub(super) fn publish(client: &Client) -> Rc<RefCell<Activity>> {

@@ -3,6 +3,12 @@
 use std::time::Duration;
 
 use baton_client::Expected;
+use baton_fuse_coherence::{Door, Inode, Lifetimes, Need, Retry};
+use baton_fuse_proto::{
+    abi, convert,
+    request::{Node, Op, Request},
+};
+use baton_fuse_sys::stack::Stack;
 use baton_wire::{
     Errno, Ino, Level,
     fs::{Attr, Kind, Name, NewInode, RenameMode},
@@ -13,14 +19,6 @@ use futures::future::{join, join_all};
 use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::{Door, Inode, Lifetimes, Need, Retry},
-    kernel::{
-        abi, convert,
-        request::{Node, Op, Request},
-        stack::Stack,
-    },
-};
 
 /// The door never changes, and nothing behind it has a lifetime.
 const DOOR_TTL: Duration = Duration::from_secs(u32::MAX as u64);

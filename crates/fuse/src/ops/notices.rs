@@ -6,6 +6,8 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_client::Client;
+use baton_fuse_coherence::OwnNotice;
+use baton_fuse_proto::request::{Node, Request};
 use baton_host::Host;
 use baton_wire::{
     Errno, Ino,
@@ -16,10 +18,6 @@ use baton_wire::{
 use futures::future::join_all;
 
 use super::{Filesystem, Result, turns::Move};
-use crate::{
-    cache::OwnNotice,
-    kernel::request::{Node, Request},
-};
 
 /// By then a mover that has failed has lost its lease, and one that has not will still push its move.
 const NOTICE_LASTS: Duration = Duration::from_secs(30);

@@ -12,15 +12,13 @@ use std::{
 };
 
 use baton_client::Handle;
+use baton_fuse_proto::request::Request;
+use baton_fuse_sys::witness::{Findings, Scope, Unseen, Witness, WriteBacks, drain_batches};
 use baton_host::{Gate, Set, Time};
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
 
 use super::{Filesystem, Result};
-use crate::kernel::{
-    request::Request,
-    witness::{Findings, Scope, Unseen, Witness, WriteBacks, drain_batches},
-};
 
 /// The name under which the supervisor keeps the witness.
 const KEPT_AS: &str = "witness";

@@ -4,19 +4,15 @@
 //! former owner passes. The shard checks again, in the log entry that makes the change. A new owner would
 //! be refused, so a `chown` has the other kernels told before it returns.
 
+use baton_fuse_coherence::Need;
+use baton_fuse_proto::request::Request;
+use baton_fuse_sys::caller::{self, Capability, is_in_group};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, SetAttr, SetTime},
 };
 
 use super::{Filesystem, Result, attrs::ACLS, rights::WRITE};
-use crate::{
-    cache::Need,
-    kernel::{
-        caller::{self, Capability, is_in_group},
-        request::Request,
-    },
-};
 
 impl Filesystem {
     /// `change` is given the owner that the inode must have. If that is not the caller, a capability

@@ -8,6 +8,8 @@ use std::{
     time::Duration,
 };
 
+use baton_fuse_proto::request::{Node, Request};
+use baton_fuse_sys::{caller, stack::Stack};
 use baton_host::Set;
 use baton_wire::{
     Errno, Ino,
@@ -16,11 +18,6 @@ use baton_wire::{
 use futures::FutureExt;
 
 use super::{Filesystem, Result};
-use crate::kernel::{
-    caller,
-    request::{Node, Request},
-    stack::Stack,
-};
 
 /// The kernel moves nothing while any rename between directories is under way on this mount.
 const MOVE_LIMIT: Duration = Duration::from_secs(5);

@@ -9,6 +9,9 @@
 
 use std::{iter::successors, rc::Rc, time::Duration};
 
+use baton_fuse_coherence::Outcome;
+use baton_fuse_proto::request::{Node, Request};
+use baton_fuse_sys::stack::Stack;
 use baton_host::{Task, race};
 use baton_wire::{
     Errno, Ino,
@@ -21,13 +24,6 @@ use futures::{StreamExt, future::join_all, stream};
 use super::{
     Filesystem, Result,
     parents::{DEPTH_MAX, RETRY_AFTER, SAME_MOVE_TRIES, path_along},
-};
-use crate::{
-    cache::Outcome,
-    kernel::{
-        request::{Node, Request},
-        stack::Stack,
-    },
 };
 
 const RETRY_MAX: Duration = Duration::from_millis(100);

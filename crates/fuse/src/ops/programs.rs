@@ -1,16 +1,17 @@
 //! `ETXTBSY`: no file is both run and written on one node.
 //!
 //! Linux would see to that itself, but from 6.14 on not for a file under a permission mark such as the
-//! [gate](crate::kernel::gate). A program's file stays open, through the handle of its `execve`, for as
+//! [gate](baton_fuse_sys::gate). A program's file stays open, through the handle of its `execve`, for as
 //! long as it runs.
 
 use std::cell::RefCell;
 
+use baton_fuse_coherence::OpenFlags;
+use baton_fuse_proto::request::Request;
 use baton_host::Map;
 use baton_wire::{Errno, Ino};
 
-use super::{Filesystem, OpenFlags, Result};
-use crate::kernel::request::Request;
+use super::{Filesystem, Result};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Use {

@@ -1,9 +1,10 @@
 //! What a mode and an access control list allow, for the calls that the kernel does not check in full.
 
+use baton_fuse_proto::request::Request;
+use baton_fuse_sys::caller::is_in_group;
 use baton_wire::fs::Attr;
 
 use super::{Filesystem, Result, attrs::ACLS};
-use crate::kernel::{caller::is_in_group, request::Request};
 
 pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;

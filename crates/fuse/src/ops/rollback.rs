@@ -4,21 +4,15 @@
 //! to the size that it knows (`fuse_do_truncate`). That would take whatever another node has added.
 //! The request is exactly that of `ftruncate`. Its outcome is ignored, so refusing it does no harm.
 
+use baton_fuse_coherence::{Ends, Inode};
+use baton_fuse_proto::{abi, convert, request::Request};
+use baton_fuse_sys::call::{self, Call};
 use baton_wire::{
     Errno, Ino,
     fs::{SetAttr, SetTime},
 };
 
 use super::{Filesystem, Result};
-use crate::{
-    cache::{Ends, Inode},
-    kernel::{
-        abi,
-        call::{self, Call},
-        convert,
-        request::Request,
-    },
-};
 
 impl Filesystem {
     /// Notes that a request has come from the call that has the file's lock. Gives where that call

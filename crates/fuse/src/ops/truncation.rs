@@ -3,17 +3,16 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_client::{Hold, Unsettled};
+use baton_fuse_coherence::{Freeze, OpenFlags};
+use baton_fuse_proto::{abi, convert, request::Request};
+use baton_fuse_sys::call::Call;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, SetAttr},
 };
 use futures::FutureExt;
 
-use super::{Filesystem, OpenFlags, Result};
-use crate::{
-    cache::Freeze,
-    kernel::{abi, call::Call, convert, request::Request},
-};
+use super::{Filesystem, Result};
 
 impl Filesystem {
     /// Serves a `SETATTR` that has a size.

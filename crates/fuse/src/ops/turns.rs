@@ -9,6 +9,8 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
+use baton_fuse_proto::request::{Node, Request, UNKNOWN_THREAD};
+use baton_fuse_sys::stack;
 use baton_host::Map;
 use baton_wire::{
     Ino,
@@ -18,10 +20,6 @@ use baton_wire::{
 };
 
 use super::{Filesystem, notices::Given};
-use crate::kernel::{
-    request::{Node, Request, UNKNOWN_THREAD},
-    stack,
-};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A second try can end in the kernel, of which we hear nothing. So its thread is looked at.

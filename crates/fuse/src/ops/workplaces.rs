@@ -5,6 +5,7 @@
 //! So each such reply is first put to [`Filesystem::would_strand`]. Its call is otherwise answered as of
 //! before the move, if a notice vouches for that, or told to try again.
 
+use baton_fuse_proto::request::{Node, Request};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name},
@@ -12,7 +13,6 @@ use baton_wire::{
 };
 
 use super::{Filesystem, Result};
-use crate::kernel::request::{Node, Request};
 
 impl Filesystem {
     /// Whether the directory lives on, and a program works there. If not, none enters it before the

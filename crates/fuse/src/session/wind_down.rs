@@ -7,20 +7,18 @@
 
 use std::{io, time::Duration};
 
+use baton_fuse_coherence::DOOR;
+use baton_fuse_proto::{
+    abi::flag,
+    request::{Op, Request},
+};
+use baton_fuse_sys::caller;
 use baton_host::{Either, race};
 use baton_wire::Ino;
 use bytes::Bytes;
 
 use super::{Server, Session};
-use crate::{
-    barrier::Barriers,
-    cache::DOOR,
-    kernel::{
-        abi::flag,
-        request::{Op, Request},
-    },
-    ops::Gatekeeper,
-};
+use crate::{barrier::Barriers, ops::Gatekeeper};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// How long requests stay parked while one of our threads may be waiting for them.
@@ -117,7 +115,7 @@ impl Server {
             Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 && is_purging(),
             // Only this daemon knows how the create went.
             _ if self.filesystem.births.has(Ino(request.node.0)) => true,
-            _ => request.is_from_process(std::process::id()),
+            _ => caller::is_from_process(request, std::process::id()),
         }
     }
 }

@@ -1,10 +1,9 @@
 //! The kernel's numbers for the inodes of snapshots. An inode's own is the same in all of them.
 
+use baton_fuse_proto::request::Node;
 use baton_host::Map;
 use baton_snapshot::Frozen;
 use baton_wire::Ino;
-
-use crate::kernel::request::Node;
 
 pub const TOP: Node = Node(Ino::ROOT.0);
 

@@ -2,6 +2,11 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
+use baton_fuse_proto::{
+    abi, convert,
+    request::{Node, Op, Request},
+};
+use baton_fuse_sys::device::Device;
 use baton_host::Map;
 use baton_snapshot::{Frozen, Reader};
 use baton_wire::{
@@ -13,11 +18,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{Immutable, IntoBytes};
 
 use super::nodes::{Nodes, TOP};
-use crate::kernel::{
-    abi, convert,
-    device::Device,
-    request::{Node, Op, Request},
-};
 
 /// Anything would be right. This only bounds how long the kernel shows a deleted snapshot.
 const LIFETIME: Duration = Duration::from_secs(3600);

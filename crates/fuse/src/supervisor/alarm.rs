@@ -5,10 +5,9 @@
 
 use std::{io, mem, ptr, time::Duration};
 
+use baton_fuse_sys::aside::set_policy;
 use baton_host::Time;
 use rustix::process::Signal;
-
-use crate::kernel::aside::set_policy;
 
 /// A stop discards a `SIGCONT` that has not been taken, and a timer that repeats would never fire again.
 /// So each of several fires once, this many milliseconds late. The supervisor sets them anew as it wakes.

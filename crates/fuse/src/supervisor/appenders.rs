@@ -6,7 +6,7 @@
 //! has refreshed the file. That is done for other files that are open for writing too, since `RWF_APPEND` makes an
 //! append of any write.
 //!
-//! Only a sleeping thread can keep that lock, so each file takes one. We [record](super::holders) when
+//! Only a sleeping thread can keep that lock, so each file takes one. We [record](baton_fuse_coherence::shared::holders) when
 //! each is seen there. Where none was in time, the daemon refuses an append whose offset is not the true end.
 
 use std::{
@@ -19,12 +19,11 @@ use std::{
     time::Duration,
 };
 
+use baton_fuse_coherence::shared::{holders::THREAD_NAME, now, table::Table};
+use baton_fuse_sys::processes;
 use baton_host::{Map, Time};
 use baton_wire::Ino;
 use rustix::thread::UnshareFlags;
-
-use super::{holders::THREAD_NAME, now, table::Table};
-use crate::kernel::processes;
 
 /// The call is the removal of this attribute, which no file has.
 pub const HOLD_APPENDS: &str = "system.baton.hold-appends";

@@ -14,20 +14,16 @@ use std::{
     time::Duration,
 };
 
+use baton_fuse_coherence::shared::{now, table::Table};
+use baton_fuse_proto::request::{self, Op};
+use baton_fuse_sys::{call::Call, caller, connection::BUFFER_LEN, device::Device, gate::Gate};
 use baton_wire::Errno;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno as OsError,
 };
 
-use super::{Warden, now, purger::Purger, table::Table};
-use crate::kernel::{
-    call::Call,
-    connection::BUFFER_LEN,
-    device::Device,
-    gate::Gate,
-    request::{self, Op},
-};
+use super::{Warden, purger::Purger};
 
 /// A purge sticks for good at a page whose request the daemon had read, before Linux 6.9.
 const PURGE_LIMIT: Duration = Duration::from_secs(1);
@@ -59,7 +55,9 @@ pub fn wind_up(
         match rustix::io::read(&**device, &mut buffer[..])
             .map(|len| request::decode(&buffer[..len]))
         {
-            Ok(Some((request, Op::Open(_)))) if request.is_from_process(process::id()) => {
+            Ok(Some((request, Op::Open(_))))
+                if caller::is_from_process(&request, process::id()) =>
+            {
                 Gate::answer_open(device, request.unique);
             }
             Ok(Some((_, Op::Forget(_) | Op::Interrupt { .. })) | None) => {}

@@ -12,11 +12,10 @@ use std::{
     time::Duration,
 };
 
+use baton_fuse_coherence::shared::now;
+use baton_fuse_sys::{device::Device, pool::Pool};
 use baton_host::{Set, Time};
 use baton_wire::Ino;
-
-use super::now;
-use crate::kernel::{device::Device, pool::Pool};
 
 /// How long a range may take before it is split. Splitting one that is merely slow does no harm.
 const STUCK_AFTER: Duration = Duration::from_millis(2);

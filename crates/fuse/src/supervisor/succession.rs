@@ -2,7 +2,7 @@
 //!
 //! 1. The daemon connects to a socket whose name it can work out from the mount table.
 //! 2. The supervisor sends its pid and the handover's length, with the connection; then the handover; then
-//!    the other descriptors that are [kept](super::kept).
+//!    the other descriptors that are [kept](baton_fuse_coherence::shared::kept).
 //! 3. If the daemon can read that, it sends one byte. The supervisor stops listening and hangs up.
 //!
 //! A daemon does nothing in the session before step 3. So if it fails earlier, the handover is
@@ -23,6 +23,14 @@ use std::{
     time::Duration,
 };
 
+use baton_fuse_coherence::shared::{
+    Supervisor,
+    kept::{CONNECTION, Kept, TABLE},
+    now,
+    table::Shared,
+    watch::Process,
+};
+use baton_fuse_sys::{device::Device, mount};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     net::{
@@ -33,17 +41,7 @@ use rustix::{
 };
 use zerocopy::IntoBytes;
 
-use super::{
-    Supervisor,
-    kept::{CONNECTION, Kept, TABLE},
-    now,
-    table::Shared,
-    watch::Process,
-};
-use crate::{
-    handover::Handover,
-    kernel::{device::Device, mount},
-};
+use crate::handover::Handover;
 
 /// How long the intended successor has. A stand-in must still get there well within the lease.
 const STAND_IN_AFTER: Duration = Duration::from_secs(3);

@@ -3,16 +3,16 @@
 
 use std::{io, os::fd::BorrowedFd, sync::atomic::Ordering::SeqCst};
 
-use baton_host::Time;
-use baton_wire::timing::PATIENCE;
-
-use super::{
-    appenders::Appenders,
+use baton_fuse_coherence::shared::{
     holders::Holders,
     kept::{DOOR, GATE, Kept},
     table::{Shared, Table},
 };
-use crate::kernel::gate::Gate;
+use baton_fuse_sys::gate::Gate;
+use baton_host::Time;
+use baton_wire::timing::PATIENCE;
+
+use super::appenders::Appenders;
 
 #[derive(Default)]
 pub struct Warden {

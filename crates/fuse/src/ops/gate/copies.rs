@@ -7,12 +7,10 @@
 
 use std::rc::Rc;
 
+use baton_fuse_sys::call::Call;
 use baton_wire::{Errno, Ino};
 
-use crate::{
-    kernel::call::Call,
-    ops::{Filesystem, Result},
-};
+use crate::ops::{Filesystem, Result};
 
 impl Filesystem {
     /// Judges a call at the gate, once its file has been refreshed. After `EPERM`, `cp` and most libraries

@@ -1,0 +1,10 @@
+//! The names that the kernel has cached, and how they are invalidated.
+
+pub mod aliases;
+pub mod invalidation;
+pub mod names;
+pub mod negative;
+pub mod retries;
+pub mod unrest;
+pub mod unseen;
+pub mod victims;

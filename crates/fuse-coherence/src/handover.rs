@@ -1,0 +1,142 @@
+//! What the kernel still knows once all its lifetimes have been taken back: ids, sizes and pages.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_host::{Map, Set};
+use baton_wire::Ino;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Caches, Inode,
+    dentry::{aliases::Aliases, retries::Retries, victims::Victims},
+    node_id::nodes::Nodes,
+    pages::twins::Twins,
+    shared::ledger::Entry,
+};
+
+/// A purge sticks at a page whose read will now never be answered.
+const LAST_PURGE_LIMIT: Duration = Duration::from_millis(200);
+
+/// A call may have made its lookups before the handover and make its change after it, so what was
+/// noted of threads goes along too.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Caches")]
+pub struct Handover {
+    door: u64,
+    inodes: Map<Ino, Inode>,
+    nodes: Nodes,
+    twins: Twins,
+    victims: Victims,
+    retries: Retries,
+    callers: Set<u32>,
+}
+
+impl Handover {
+    pub fn after_crash(door: u64, entries: &[Entry], callers: Set<u32>, issued: u64) -> Self {
+        let nodes = Nodes::after_crash(entries, &callers, issued);
+        let mut inodes = Map::from_iter([(Ino::ROOT, Inode::root())]);
+        for entry in entries {
+            if let Entry::References { node, ino, kind, count } = *entry {
+                let inode = inodes.entry(ino).or_insert_with(|| Inode::unknown(ino, kind));
+                inode.lookups += count;
+                inode.own_lookups += if nodes.is_spare(node) { 0 } else { count };
+            }
+        }
+        for entry in entries {
+            if let Entry::Handle { ino, file, .. } = entry
+                && let Some(inode) = inodes.get_mut(ino)
+            {
+                inode.handles += 1;
+                inode.readers += u32::from(file.flags().reads());
+                inode.storers += u32::from(file.flags().may_store());
+                inode.has_closed_storer |= file.flags().may_store();
+                inode.is_paged |= file.flags().reads();
+            } else if let Entry::Announced { ino, version } = entry
+                && let Some(inode) = inodes.get_mut(ino)
+            {
+                inode.announced_version = *version;
+            }
+        }
+        let (victims, (twins, retries)) = (Victims::after_crash(entries), Default::default());
+        Self { door, inodes, nodes, twins, victims, retries, callers }
+    }
+}
+
+impl Caches {
+    /// Whether a thread of ours is inside the kernel, or is about to be. It may be waiting there
+    /// for some request to be answered, and until then the process can neither end nor `exec`.
+    pub fn has_helpers_at_work(&self) -> bool {
+        self.is_purging()
+            || self.name_threads.is_busy()
+            || self.prune_threads.is_busy()
+            || self.door.is_busy()
+            || !self.attributes.borrow().are_idle()
+            || !self.moves.borrow().is_empty()
+            || self.names.borrow().has_closures()
+            || self.renewer.is_busy()
+            || self.suspends.stretch().is_some()
+            || self.names.borrow().directories.values().any(|directory| directory.evictions > 0)
+    }
+
+    pub fn is_purging(&self) -> bool {
+        [&self.page_threads, &self.bypass_threads, &self.rise_threads, &self.borrowers]
+            .iter()
+            .any(|threads| threads.is_busy())
+    }
+
+    pub fn hand_over(&self) -> Handover {
+        Handover {
+            door: self.door.number(),
+            inodes: self.inodes.borrow().clone(),
+            nodes: self.nodes.borrow().clone(),
+            twins: self.twins.borrow().clone(),
+            victims: self.victims.borrow().clone(),
+            retries: self.retries.borrow().clone(),
+            callers: self.callers.borrow().clone(),
+        }
+    }
+
+    pub fn take_over(&mut self, from: Handover) {
+        let Handover { door, mut inodes, mut nodes, mut twins, victims, mut retries, callers } =
+            from;
+        twins.take_over();
+        retries.take_over(self.host.now());
+        self.door.rename(door);
+        nodes.take_over(self.host.now());
+        for (ino, inode) in &mut inodes {
+            inode.aliases = Aliases::unknown();
+            inode.has_unclaimed_pages = inode.spares_pages() && !self.client.has_claimed(*ino);
+        }
+        (self.inodes, self.nodes, self.victims) = (inodes.into(), nodes.into(), victims.into());
+        (self.retries, self.callers, self.twins) = (retries.into(), callers.into(), twins.into());
+        self.enter_all();
+    }
+
+    /// Whether this thread's change may rest on lookups that a crashed daemon answered, and so
+    /// cannot be guarded. It is true once at most.
+    pub fn may_predate_crash(&self, thread: u32) -> bool {
+        self.callers.borrow_mut().remove(&thread)
+    }
+
+    /// Starts dropping the pages that can be reached: nobody may be keeping them up to date.
+    pub fn purge_open_files(self: &Rc<Self>, concerns: impl Fn(Ino) -> bool) -> Vec<Ino> {
+        let open =
+            |(ino, inode): (&Ino, &Inode)| (inode.readers > 0 && concerns(*ino)).then_some(*ino);
+        let inos: Vec<_> = self.inodes.borrow().iter().filter_map(open).collect();
+        inos.iter().for_each(|ino| self.start_purge(*ino));
+        inos
+    }
+
+    /// Mapped pages would stay readable after the unmount, and `sendfile` would go on reporting the last
+    /// end that it knew. True if neither is left.
+    pub async fn purge_last_pages(self: &Rc<Self>) -> bool {
+        let purges = self.purge_open_files(|_| true).into_iter().map(async |ino| {
+            self.purged(ino).await;
+            self.page_threads.run(move |device| device.poison(ino)).await;
+        });
+        let have_ended = self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await.is_ok();
+        // Newer kernels purge nothing for a connection that has been aborted.
+        have_ended && self.device.is_connected()
+    }
+}

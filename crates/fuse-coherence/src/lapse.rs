@@ -1,0 +1,177 @@
+//! The open files whose sizes the kernel may have wrong, because other nodes have gone on without us.
+//!
+//! They may do that once a window ends that has no successor, or in which we have not caught up with a
+//! notice. So each open file is then *doubted* until it has been refreshed. The supervisor knows when the
+//! oldest doubt falls due, and has the [gate](baton_fuse_sys::gate) shut from then until the last has gone.
+
+mod writers;
+
+use std::ops::Range;
+
+use baton_fuse_proto::request::UNKNOWN_THREAD;
+use baton_host::{Map, Time};
+use baton_wire::Ino;
+
+use self::writers::Writers;
+use crate::{Caches, Tick, shared::table::Uses};
+
+#[derive(Default)]
+pub struct Doubts {
+    files: Map<Ino, Doubt>,
+    /// When other nodes stop waiting for us. It stands until no file is doubted.
+    due: Option<Time>,
+    /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
+    /// that the latest lapse has hidden.
+    moved: Map<Ino, Range<u64>>,
+    writers: Map<Ino, Writers>,
+    /// For each thread that has been answered since a file was doubted, the least that its size was then.
+    callers: Map<Ino, Map<u32, u64>>,
+}
+
+struct Doubt {
+    since: Tick,
+    /// The least and the most that the kernel's size may be.
+    sizes: (u64, u64),
+}
+
+impl Caches {
+    /// The council has counted a window that ends then.
+    pub fn heard(&self, until: Time) {
+        if !self.is_in_touch() {
+            self.doubt_open_files(|_| true);
+        }
+        self.watch.borrow().renewed(until);
+    }
+
+    /// No leader may be refreshing these files any more. It goes on without us when the present window
+    /// ends, however many renewals follow.
+    pub(crate) fn doubt_open_files(&self, concerns: impl Fn(Ino) -> bool) {
+        let (since, watch, mut doubts) =
+            (self.tick(), self.watch.borrow(), self.doubts.borrow_mut());
+        for (ino, inode) in self.inodes.borrow().iter() {
+            if inode.handles > 0 && concerns(*ino) {
+                let sizes = (inode.least_size(), inode.largest_size());
+                doubts.files.entry(*ino).or_insert(Doubt { since, sizes }).since = since;
+                doubts.callers.remove(ino);
+                if let Some(writers) = doubts.writers.get_mut(ino) {
+                    writers.doubt(watch.heard_until());
+                    self.publish_due(*ino, writers);
+                }
+                watch.doubt_from(Some(*doubts.due.get_or_insert(watch.heard_until())));
+            }
+        }
+        self.doubts_changed.notify();
+    }
+
+    /// A refresh that began then has succeeded.
+    pub fn vouch_for_size(&self, ino: Ino, began: Tick) {
+        let Some(&Doubt { since, sizes }) = self.doubts.borrow().files.get(&ino) else { return };
+        if began <= since {
+            return;
+        }
+        let size = self.with_inode(ino, |inode| inode.told().size).unwrap_or_default();
+        let mut doubts = self.doubts.borrow_mut();
+        if sizes != (size, size) || doubts.moved.contains_key(&ino) {
+            doubts.moved.insert(ino, sizes.0..size);
+        }
+        if let Some(writers) = doubts.writers.get_mut(&ino) {
+            writers.refreshed(sizes, size, self.host.now());
+            self.publish_due(ino, writers);
+        }
+        self.end_doubt(&mut doubts, ino);
+    }
+
+    /// The file's last handle has gone. The next `open` gives the kernel its size.
+    pub(crate) fn forget_doubt(&self, ino: Ino) {
+        let mut doubts = self.doubts.borrow_mut();
+        doubts.moved.remove(&ino);
+        doubts.callers.remove(&ino);
+        self.end_doubt(&mut doubts, ino);
+    }
+
+    fn end_doubt(&self, doubts: &mut Doubts, ino: Ino) {
+        if doubts.files.remove(&ino).is_some() {
+            if doubts.files.is_empty() {
+                doubts.due = None;
+                self.watch.borrow().doubt_from(None);
+            }
+            self.doubts_changed.notify();
+        }
+    }
+
+    /// Tells the supervisor what the file is open for. Call it as each handle comes and goes, and for each append.
+    pub fn note_use(&self, ino: Ino, appends: bool) {
+        let (all, mut watch) = (&mut self.doubts.borrow_mut().writers, self.watch.borrow_mut());
+        self.with_inode(ino, |inode| {
+            if inode.handles == 0 {
+                all.remove(&ino);
+                return inode.watch_slot.take().map_or((), |slot| watch.remove(slot));
+            }
+            inode.watch_slot = inode.watch_slot.or_else(|| watch.add(ino));
+            let writing = inode.storers > 0 || inode.handles > inode.readers;
+            let mut uses = Uses { reading: inode.readers > 0, writing, appending: false };
+            if writing {
+                let writers = all.entry(ino).or_insert_with(|| Writers::new(self.host.now()));
+                writers.append |= appends;
+                uses.appending = writers.append;
+            } else {
+                all.remove(&ino);
+            }
+            if let Some(slot) = inode.watch_slot {
+                watch.set_uses(slot, uses);
+            }
+        });
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        self.host.now() < self.watch.borrow().heard_until()
+    }
+
+    pub fn doubts_due(&self) -> Option<Time> {
+        self.doubts.borrow().due
+    }
+
+    /// Until then no other node goes on without us.
+    pub fn sure_until(&self) -> Time {
+        self.doubts_due().into_iter().fold(self.watch.borrow().heard_until(), Time::min)
+    }
+
+    pub fn doubted_files(&self) -> Vec<Ino> {
+        self.doubts.borrow().files.keys().copied().collect()
+    }
+
+    /// Whether another node may have changed the file's size, and returned, without the kernel's knowing.
+    pub fn may_be_behind(&self, ino: Ino) -> bool {
+        let doubts = self.doubts.borrow();
+        !self.is_in_touch()
+            || doubts.files.contains_key(&ino)
+                && doubts.due.is_some_and(|due| due <= self.host.now())
+    }
+
+    /// `Some` if that has happened since the file was opened. A call takes the kernel's size before we
+    /// hear of it, and we cannot tell how long before.
+    pub fn hidden_bytes(&self, ino: Ino) -> Option<Range<u64>> {
+        self.doubts.borrow().moved.get(&ino).cloned()
+    }
+
+    /// Those that may still have been hidden when the thread began its present call.
+    pub fn bytes_hidden_from(&self, ino: Ino, thread: u32) -> Range<u64> {
+        let (hidden, doubts) = (self.hidden_bytes(ino).unwrap_or_default(), self.doubts.borrow());
+        let shown = doubts.callers.get(&ino).and_then(|sizes| sizes.get(&thread));
+        hidden.start.max(shown.copied().unwrap_or(0))..hidden.end
+    }
+
+    /// The thread is about to be answered, so its next call has yet to take the kernel's size.
+    pub fn note_caller(&self, ino: Ino, thread: u32) {
+        let is_doubted = |it: &Doubts| it.files.contains_key(&ino) || it.moved.contains_key(&ino);
+        if is_doubted(&self.doubts.borrow()) && thread != UNKNOWN_THREAD && self.gate_may_be_shut()
+        {
+            let size = self.with_inode(ino, |inode| inode.least_size()).unwrap_or(0);
+            self.doubts.borrow_mut().callers.entry(ino).or_default().insert(thread, size);
+        }
+    }
+
+    pub fn gate_may_be_shut(&self) -> bool {
+        !self.watch.borrow().is_gate_open() || self.doubts_due().is_some() || !self.is_in_touch()
+    }
+}

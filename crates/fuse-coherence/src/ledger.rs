@@ -1,0 +1,97 @@
+//! Keeping the ledger up to date. Each call must come before the reply that it is about.
+
+use baton_client::{Client, Stake};
+use baton_fuse_proto::request::Node;
+use baton_wire::{Ino, fs::Kind};
+
+use crate::{Caches, OpenFile, shared::ledger::Entry};
+
+impl Caches {
+    /// From now on the mount survives a crash, if it is meant to.
+    pub fn validate_ledger(&self) {
+        let (features, door) = (self.features, self.door.number());
+        let mut watch = self.watch.borrow_mut();
+        if watch.survives_crashes() {
+            watch.with_ledger(|ledger, pages| ledger.validate(pages, features, door));
+        }
+    }
+
+    pub(crate) fn enter_references(
+        &self,
+        node: Node,
+        ino: Ino,
+        kind: Kind,
+        recount: impl FnOnce(u64) -> u64,
+    ) {
+        self.watch.borrow_mut().with_ledger(|ledger, pages| {
+            let count = recount(ledger.references(pages, node));
+            let entry = Entry::References { node, ino, kind, count };
+            if count > 0 { ledger.put(pages, entry) } else { ledger.erase(pages, entry) }
+        });
+    }
+
+    /// `None` once the thread has acted on its reply.
+    pub(crate) fn enter_reply(&self, thread: u32, dir: Option<Node>) {
+        self.watch.borrow_mut().with_ledger(|ledger, pages| match dir {
+            Some(dir) => ledger.put(pages, Entry::InHand { thread, dir }),
+            None => ledger.erase(pages, Entry::InHand { thread, dir: Node(0) }),
+        });
+    }
+
+    pub(crate) fn enter_homes(&self) {
+        let mut nodes = self.nodes.borrow_mut();
+        while let Some(ino) = nodes.moved.pop() {
+            self.watch.borrow_mut().with_ledger(|ledger, pages| match nodes.home(ino) {
+                Some((node, place)) => {
+                    ledger.put(pages, Entry::Home { ino, node, place: place.unwrap_or(0) });
+                }
+                None => ledger.erase(pages, Entry::Home { ino, node: ino.into(), place: 0 }),
+            });
+        }
+    }
+
+    /// Enters the ids that a predecessor has handed over.
+    pub(crate) fn enter_all(&self) {
+        let inodes = self.inodes.borrow();
+        for (ino, inode) in inodes.iter() {
+            self.enter_references((*ino).into(), *ino, inode.told().kind, |_| inode.lookups);
+        }
+        for (node, ino, count) in self.nodes.borrow().fresh_ids() {
+            let kind = inodes.get(&ino).map_or(Kind::File, |inode| inode.told().kind);
+            self.enter_references(node, ino, kind, |_| count);
+            self.enter_references(ino.into(), ino, kind, |all| all.saturating_sub(count));
+        }
+        self.enter_homes();
+    }
+
+    pub fn enter_handle(&self, handle: u64, ino: Ino, file: OpenFile, is_open: bool) {
+        let entry = Entry::Handle { handle, ino, file };
+        self.watch.borrow_mut().with_ledger(|ledger, pages| match is_open {
+            true => ledger.put(pages, entry),
+            false => ledger.erase(pages, entry),
+        });
+    }
+
+    /// Call it with no await between the client's taking the write or the lock and this.
+    pub fn raise_stake(&self, ino: Ino, stake: Stake) {
+        self.watch.borrow_mut().with_ledger(|ledger, pages| {
+            let mut stakes = self.stakes.borrow_mut();
+            if stakes.get(&ino) < Some(&stake) {
+                stakes.insert(ino, stake);
+                ledger.put(pages, Entry::Stake { ino, stake });
+            }
+        });
+    }
+
+    /// Lowers the stakes of the files whose writes have been saved, or whose locks have gone.
+    pub fn review_stakes(&self, client: &Client) {
+        self.watch.borrow_mut().with_ledger(|ledger, pages| {
+            let (now, mut stakes) = (client.stakes(), self.stakes.borrow_mut());
+            for (ino, stake) in stakes.drain().filter(|(ino, _)| !now.contains_key(ino)) {
+                ledger.erase(pages, Entry::Stake { ino, stake });
+            }
+            now.iter().for_each(|(&ino, &stake)| ledger.put(pages, Entry::Stake { ino, stake }));
+            *stakes = now;
+        });
+    }
+}

@@ -1,0 +1,215 @@
+//! What the kernel has cached, and how it is taken back (I4, I5).
+//!
+//! The kernel caches names and [`attributes`] for a lifetime that we choose, and pages until we drop
+//! them. A lifetime is given only under a token, and ends before the window does. The token can be
+//! recalled sooner, so each lifetime is recorded. Attributes cover the pages: every `read`
+//! checks those first, and we drop old pages before we tell the kernel of a newer version. Mappings
+//! check nothing, so after a change the leader has us refresh each open file.
+
+mod attributes;
+mod dentry;
+mod handover;
+mod inode;
+mod lapse;
+mod ledger;
+mod moves;
+mod node_id;
+mod open_file;
+mod pages;
+mod recall;
+pub mod shared;
+mod size;
+mod ttl;
+
+use std::{
+    cell::{Cell, OnceCell, RefCell},
+    io,
+    path::{Path, PathBuf},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_client::{Client, Stake};
+use baton_fuse_proto::request::Node;
+use baton_fuse_sys::{
+    device::Device, guard::Guard, init::Features, pool::Pool, witness::WriteBacks,
+};
+use baton_host::{Host, Map, Set, Signal, Task, Time};
+use baton_wire::Ino;
+
+pub use attributes::{Change, DEPTH_MAX};
+pub use dentry::retries::Retry;
+pub use handover::Handover;
+pub use inode::{Inode, Need, Tick};
+pub use moves::notices::OwnNotice;
+pub use moves::parents::Outcome;
+pub use open_file::{OpenFile, OpenFlags};
+pub use pages::size_refused;
+pub use size::ends::Ends;
+pub use size::freeze::Freeze;
+pub use size::overshoots::{IN_THE_WAY, Shield};
+pub use size::probe::{DOOR, Door, Errand};
+pub use ttl::Lifetimes;
+pub use ttl::renewer::{FINISHED, UNFINISHED};
+
+use crate::shared::watch::Watch;
+
+/// Lifetimes end this much before the window does. That covers a caller that acts on its reply
+/// promptly. For any other, see `ttl::in_flight`.
+pub const WAKE_MARGIN: Duration = Duration::from_millis(100);
+pub const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// How long after its end a lifetime is still revoked, so that nothing rests on exact times.
+const AFTERLIFE: Duration = Duration::from_secs(1);
+/// How long we wait for a caller to finish in the kernel. Its lock may have passed to another call,
+/// which is in turn waiting for us.
+pub const STEP_LIMIT: Duration = Duration::from_secs(1);
+
+pub struct Caches {
+    pub host: Host,
+    client: Client,
+    pub device: Arc<Device>,
+    pub features: Features,
+    pub door: Door,
+    pub renewer: ttl::renewer::Renewer,
+    mountpoint: PathBuf,
+    guard: Guard,
+    /// Every inode that the kernel has, or is about to have.
+    inodes: RefCell<Map<Ino, Inode>>,
+    names: RefCell<dentry::names::Names>,
+    attributes: RefCell<attributes::Attributes>,
+    in_hand: RefCell<ttl::in_flight::InHand>,
+    /// The window's end and the task that waits for it, until what could outlast it has been taken back.
+    closing: RefCell<Option<(Time, Task)>>,
+    pub suspends: ttl::suspend::Suspends,
+    nodes: RefCell<node_id::nodes::Nodes>,
+    moves: RefCell<Map<Node, moves::parents::Move>>,
+    exchanges: RefCell<Map<Node, moves::exchanges::Side>>,
+    places: RefCell<moves::places::Places>,
+    may_have_missed_moves: Cell<bool>,
+    /// The hashes of both names of each rename of ours that is under way.
+    renames: RefCell<Vec<[u64; 2]>>,
+    twins: RefCell<pages::twins::Twins>,
+    /// It is there if a purge does not wait for every write-back of its pages.
+    pub write_backs: OnceCell<WriteBacks>,
+    readers: RefCell<size::readers::Readers>,
+    file_leases: pages::file_leases::FileLeases,
+    doubts: RefCell<lapse::Doubts>,
+    /// Notified when a file is doubted, and when one no longer is.
+    pub doubts_changed: Signal,
+    pub victims: RefCell<dentry::victims::Victims>,
+    pub retries: RefCell<dentry::retries::Retries>,
+    pub watch: RefCell<Watch>,
+    /// The threads that were in a call when the last daemon crashed, and have changed no name since.
+    callers: RefCell<Set<u32>>,
+    /// What the ledger says that files have to lose.
+    stakes: RefCell<Map<Ino, Stake>>,
+    /// Orders this mount's own changes against its fetches of attributes.
+    clock: Cell<Tick>,
+    /// Notified when a purge, an eviction or a settlement ends.
+    progress: Signal,
+    /// Notified when a refresh of a frozen file begins or ends.
+    refreshes_changed: Signal,
+    /// Separate, because the jobs of one kind may wait for those of another.
+    name_threads: Pool,
+    page_threads: Pool,
+    /// For the purges that go round held reads. Those reads wait for them, and other purges wait for the
+    /// reads, so they must never queue. Each that is stuck has met another read, which bounds them.
+    bypass_threads: Pool,
+    rise_threads: Pool,
+    /// For having pages written back through a copy of a caller's descriptor.
+    pub borrowers: Pool,
+    prune_threads: Pool,
+    survey_threads: Pool,
+    drain_thread: Pool,
+}
+
+impl Caches {
+    pub fn new(
+        host: Host,
+        client: Client,
+        device: Arc<Device>,
+        features: Features,
+        mountpoint: &Path,
+        watch: Watch,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            door: Door::new(&host, mountpoint, device.clone()),
+            renewer: ttl::renewer::Renewer::start()?,
+            mountpoint: mountpoint.to_owned(),
+            guard: Guard::new()?,
+            inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
+            names: RefCell::default(),
+            attributes: RefCell::default(),
+            in_hand: RefCell::default(),
+            closing: RefCell::default(),
+            suspends: ttl::suspend::Suspends::new(),
+            nodes: RefCell::default(),
+            moves: RefCell::default(),
+            exchanges: RefCell::default(),
+            places: RefCell::default(),
+            may_have_missed_moves: Cell::default(),
+            renames: RefCell::default(),
+            twins: RefCell::default(),
+            write_backs: OnceCell::new(),
+            readers: RefCell::default(),
+            file_leases: pages::file_leases::FileLeases::default(),
+            doubts: RefCell::default(),
+            doubts_changed: Signal::default(),
+            victims: RefCell::default(),
+            retries: RefCell::default(),
+            watch: RefCell::new(watch),
+            callers: RefCell::default(),
+            stakes: RefCell::default(),
+            clock: Cell::default(),
+            progress: Signal::default(),
+            refreshes_changed: Signal::default(),
+            name_threads: Pool::new("fuse-names", device.clone()),
+            page_threads: Pool::new("fuse-pages", device.clone()),
+            bypass_threads: Pool::at_most(usize::MAX, "fuse-bypass", device.clone()),
+            rise_threads: Pool::at_most(size::rises::RISERS_MAX, "fuse-rise", device.clone()),
+            borrowers: Pool::new("fuse-borrow", device.clone()),
+            prune_threads: Pool::new("fuse-prune", device.clone()),
+            survey_threads: Pool::new("fuse-survey", device.clone()),
+            drain_thread: Pool::at_most(1, "fuse-drain", device.clone()),
+            host,
+            client,
+            device,
+            features,
+        })
+    }
+
+    pub fn with_inode<T>(&self, ino: Ino, action: impl FnOnce(&mut Inode) -> T) -> Option<T> {
+        self.inodes.borrow_mut().get_mut(&ino).map(action)
+    }
+
+    /// Take this before fetching attributes, and pass it on with them.
+    pub fn now(&self) -> Tick {
+        self.clock.get()
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.clock.update(Tick::next);
+        self.clock.get()
+    }
+
+    pub fn tidy(&self) {
+        self.look_at_quiet_callers();
+        self.forget_unused_tails();
+        self.suspends.stretch();
+        self.attributes.borrow_mut().sweep(&self.device, self.host.now());
+        self.names.borrow_mut().sweep(self.host.now());
+        self.watch.borrow_mut().with_ledger(|ledger, _| ledger.absences.sweep());
+        self.nodes.borrow_mut().sweep(self.host.now());
+        self.retries.borrow_mut().sweep(self.host.now());
+        self.victims.borrow_mut().sweep(&self.nodes.borrow());
+        self.watch.borrow_mut().tend(self.host.now() + TIDY_EVERY);
+        self.door.let_go_if_idle();
+    }
+
+    pub fn window_moved(self: &Rc<Self>, until: Time) {
+        self.watch_window(until);
+        self.watch.borrow().window_moved(until);
+        self.renew(until);
+    }
+}

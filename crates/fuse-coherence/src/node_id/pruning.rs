@@ -1,0 +1,80 @@
+//! Bounds the number of inodes that the kernel keeps.
+//!
+//! It keeps every file that it has seen until it runs short of memory, and we must remember each
+//! one too. So beyond a limit we ask it to let go of those that have been idle longest. It treats
+//! that as it would a shortage, and keeps whatever is in use, so no answer depends on this.
+//!
+//! That also shows which unlinked files are in use. The kernel says nothing of an `O_PATH` descriptor
+//! or an open pipe, but it keeps their inodes.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_fuse_proto::request::Node;
+use baton_wire::{Ino, fs::Kind, timing::WINDOW};
+
+use crate::Caches;
+
+/// Pruning goes this far below the limit, so that it is not needed again at once.
+const SLACK_DIVISOR: usize = 8;
+/// The most inodes in one message, each of which the kernel answers with a `FORGET`.
+const BATCH_MAX: usize = 32_768;
+/// How long the kernel has to forget an unlinked file. One that takes longer is asked about again.
+const FORGET_LIMIT: Duration = Duration::from_millis(500);
+
+impl Caches {
+    pub fn inodes(&self) -> usize {
+        self.inodes.borrow().len()
+    }
+
+    /// None on a kernel that cannot be asked to let go, which would keep their space for ever.
+    pub fn files(&self) -> Vec<Ino> {
+        if !self.device.prune(&[]) {
+            return Vec::new();
+        }
+        let inodes = self.inodes.borrow();
+        let files = inodes.iter().filter(|(_, inode)| inode.told().kind != Kind::Dir);
+        files.map(|(ino, _)| *ino).collect()
+    }
+
+    /// Gives those of these unlinked files that the kernel still has once it has been asked to let go.
+    pub async fn let_go(self: Rc<Self>, mut inos: Vec<Ino>) -> Vec<Ino> {
+        let has = |ino: &Ino| self.inodes.borrow().contains_key(ino);
+        inos.retain(has);
+        if inos.is_empty() || !self.device.prune(&[]) {
+            return Vec::new();
+        }
+        self.start_pruning(&inos);
+        let mut left = inos.iter().peekable();
+        let forgotten = self.progress.until(|| {
+            while left.next_if(|ino| !has(ino)).is_some() {}
+            left.peek().is_none()
+        });
+        let _ = self.host.timeout(FORGET_LIMIT, forgotten).await;
+        inos.retain(has);
+        inos
+    }
+
+    /// Kernels before 6.18 cannot be asked. This does not wait: dropping an inode waits for its reads, which we may have yet to answer.
+    pub fn prune(&self, limit: usize) {
+        if self.inodes() <= limit || self.prune_threads.is_busy() || !self.device.prune(&[]) {
+            return;
+        }
+        let excess = (self.inodes() - (limit - limit / SLACK_DIVISOR)).min(BATCH_MAX);
+        let (inodes, now) = (self.inodes.borrow(), self.host.now());
+        let unused = inodes.iter().filter(|(_, inode)| {
+            inode.readers == 0 && inode.told().kind != Kind::Dir && inode.told_at + WINDOW < now
+        });
+        let mut idle: Vec<_> = unused.map(|(ino, inode)| (inode.told_at, *ino)).collect();
+        if idle.len() > excess {
+            idle.select_nth_unstable(excess);
+            idle.truncate(excess);
+        }
+        drop(inodes);
+        self.start_pruning(&idle.into_iter().map(|(_, ino)| ino).collect::<Vec<_>>());
+    }
+
+    fn start_pruning(&self, inos: &[Ino]) {
+        let nodes: Vec<Node> = inos.iter().map(|ino| (*ino).into()).collect();
+        drop(self.prune_threads.run(move |device| device.prune(&nodes)));
+    }
+}

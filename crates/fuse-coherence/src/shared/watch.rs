@@ -1,0 +1,222 @@
+//! The daemon's end of the supervision. Keeping it up to date takes no system call.
+
+use std::{
+    fs, io,
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::{net::UnixDatagram, process::CommandExt},
+    },
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
+
+use baton_fuse_sys::{aside, device::Device, mount};
+use baton_host::Time;
+use baton_wire::Ino;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{
+    MOUNTPOINT_VARIABLE, Supervisor,
+    holders::{Holder, Holders},
+    kept::{CONNECTION, Kept, TABLE},
+    ledger::{Ledger, Pages},
+    table::{Shared, THIS_BINARY, Uses},
+};
+
+pub struct Watch {
+    how: Supervisor,
+    device: Arc<Device>,
+    mountpoint: PathBuf,
+    shared: Shared,
+    kept: Kept,
+    free: Vec<u32>,
+    ledger: Ledger,
+    inherited: Holders,
+    process: Option<Process>,
+}
+
+/// A supervisor, and the socket through which it gets descriptors.
+pub struct Process(pub Child, UnixDatagram);
+
+impl Process {
+    pub fn start(how: &Supervisor, mountpoint: &Path, kept: &Kept) -> io::Result<Self> {
+        let (ours, theirs) = UnixDatagram::pair()?;
+        [&ours, &theirs].into_iter().try_for_each(|end| end.set_nonblocking(true))?;
+        kept.send(&ours)?;
+        let mut command = Command::new(THIS_BINARY);
+        command.arg0(std::env::args_os().next().unwrap_or_default()).args(&how.args);
+        command.envs(how.env.iter().cloned()).env(MOUNTPOINT_VARIABLE, mountpoint);
+        command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).current_dir("/");
+        let child = aside::for_spawn(|| command.spawn()).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot start the mount's supervisor: {error}"))
+        })?;
+        Ok(Self(child, ours))
+    }
+}
+
+impl Watch {
+    /// `kept` has what the last daemon kept, if the mount was its.
+    pub fn start(
+        how: Supervisor,
+        device: Arc<Device>,
+        mountpoint: &Path,
+        mut kept: Kept,
+    ) -> io::Result<Self> {
+        let last_table = kept.get(TABLE).map(|it| Holders::read(&it.try_clone_to_owned()?.into()));
+        let inherited = last_table.transpose()?.unwrap_or_default();
+        let shared = Shared::create()?;
+        let connection = mount::connection_at(mountpoint)?.unwrap_or(0);
+        shared.table().connection.store(connection.into(), SeqCst);
+        shared.table().daemon.store(std::process::id().into(), SeqCst);
+        shared.table().owner.store(how.owner, SeqCst);
+        kept.set(CONNECTION, Some(device.as_fd().try_clone_to_owned()?));
+        kept.set(TABLE, Some(shared.file.try_clone()?.into()));
+        kept.iter().for_each(|(name, fd)| Kept::deposit(name, Some(fd)));
+        let mountpoint = mountpoint.to_owned();
+        let (ledger, free) = (Ledger::default(), Vec::new());
+        let mut watch =
+            Self { how, device, mountpoint, shared, kept, free, ledger, inherited, process: None };
+        watch.ensure_supervisor()?;
+        Ok(watch)
+    }
+
+    /// Has a descriptor outlive this process, in place of any other of that name. The next daemon of
+    /// the same mount finds it with [`Self::kept`].
+    pub fn keep(&mut self, name: &str, fd: Option<OwnedFd>) {
+        Kept::deposit(name, fd.as_ref().map(AsFd::as_fd));
+        self.kept.set(name, fd);
+        if let Some(Process(child, socket)) = &self.process {
+            // One that cannot be told must be replaced.
+            let signal = if self.kept.send(socket).is_ok() { Signal::CONT } else { Signal::KILL };
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    pub fn kept(&self, name: &str) -> Option<BorrowedFd<'_>> {
+        self.kept.get(name)
+    }
+
+    pub fn window_moved(&self, until: Time) {
+        self.shared.table().window_end.store(until.0, SeqCst);
+    }
+
+    pub fn renewed(&self, until: Time) {
+        self.shared.table().heard_until.store(until.0, SeqCst);
+    }
+
+    pub fn heard_until(&self) -> Time {
+        Time(self.shared.table().heard_until.load(SeqCst))
+    }
+
+    /// From then on the kernel's size for some open file may be old, however many windows follow.
+    pub fn doubt_from(&self, due: Option<Time>) {
+        self.shared.table().set_doubts_due(due);
+    }
+
+    pub fn has_waiters_in_hand(&self, has_any: bool) {
+        self.shared.table().has_waiters_in_hand.store(has_any.into(), SeqCst);
+    }
+
+    pub fn is_gate_open(&self) -> bool {
+        self.shared.table().is_gate_open.load(SeqCst) != 0
+    }
+
+    /// Gives the slot to pass to [`Self::remove`], unless all are taken.
+    pub fn add(&mut self, ino: Ino) -> Option<u32> {
+        let table = self.shared.table();
+        let slot = self.free.pop().map_or(table.slots_used.load(SeqCst), u64::from);
+        table.slots.get(slot as usize)?.store(ino.0, SeqCst);
+        table.slots_used.fetch_max(slot + 1, SeqCst);
+        Some(slot as u32)
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.shared.table().slots_used() > self.free.len()
+    }
+
+    pub fn set_uses(&self, slot: u32, uses: Uses) {
+        self.shared.table().set_uses(slot, uses);
+    }
+
+    pub fn set_due(&self, slot: u32, due: Option<Time>) {
+        self.shared.table().set_due(slot, due);
+    }
+
+    pub fn timely_holder(&self, slot: u32) -> Option<Holder> {
+        self.shared.table().timely_holder(slot)
+    }
+
+    pub fn forget_holder(&self, slot: u32) {
+        self.shared.table().forget_holder(slot);
+    }
+
+    pub fn take_inherited_holders(&mut self) -> Holders {
+        std::mem::take(&mut self.inherited)
+    }
+
+    pub fn remove(&mut self, slot: u32) {
+        self.set_uses(slot, Uses::default());
+        self.shared.table().slots[slot as usize].store(0, SeqCst);
+        self.forget_holder(slot);
+        self.free.push(slot);
+    }
+
+    pub fn with_ledger<T>(&mut self, write: impl FnOnce(&mut Ledger, &Pages) -> T) -> T {
+        write(&mut self.ledger, &self.shared.table().ledger)
+    }
+
+    pub fn connection(&self) -> u32 {
+        self.shared.table().connection.load(SeqCst) as u32
+    }
+
+    pub fn survives_crashes(&self) -> bool {
+        self.how.survives_crashes
+    }
+
+    /// Call it regularly. It replaces a supervisor that has ended, but gives whoever killed it one
+    /// round in which to kill this process too, unless the window ends before the next round.
+    pub fn tend(&mut self, next_round: Time) {
+        let was_missing = self.process.is_none();
+        self.check();
+        let is_needed = self.shared.table().window_end.load(SeqCst) <= next_round.0;
+        if (was_missing || is_needed)
+            && self.device.is_connected()
+            && let Err(error) = self.ensure_supervisor()
+        {
+            tracing::error!(%error, "mapped files could become stale if this node lost touch");
+        }
+    }
+
+    /// Says so, once, if the supervisor has ended.
+    fn check(&mut self) {
+        if let Some(Ok(Some(status))) = self.process.as_mut().map(|it| it.0.try_wait()) {
+            tracing::warn!(%status, "the mount's supervisor has ended; starting another");
+            self.process = None;
+            self.shared.table().can_keep.store(false.into(), SeqCst);
+        }
+    }
+
+    pub fn ensure_supervisor(&mut self) -> io::Result<()> {
+        self.check();
+        if self.process.is_some() {
+            return Ok(());
+        }
+        let process = Process::start(&self.how, &self.mountpoint, &self.kept)?;
+        let pid = self.process.insert(process).0.id();
+        self.how.pid_file.iter().try_for_each(|file| fs::write(file, format!("{pid}\n")))
+    }
+
+    pub fn can_keep(&self) -> bool {
+        self.shared.table().can_keep.load(SeqCst) != 0
+    }
+
+    /// The supervisor will give this to the next daemon, once this one has gone.
+    pub fn leave_behind(&mut self, handover: &[u8]) -> io::Result<()> {
+        self.check();
+        if !self.can_keep() {
+            return Err(io::Error::other("the mount's supervisor is not there to keep it"));
+        }
+        self.shared.put_handover(handover)
+    }
+}

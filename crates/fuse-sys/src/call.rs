@@ -1,0 +1,176 @@
+//! The system call behind a `WRITE` or a `SETATTR`, which says things that the request does not.
+//!
+//! `/proc` shows it, but not for a thread outside our pid namespace, and perhaps not to a daemon that
+//! is not root. `io_uring` keeps its arguments elsewhere. All those calls count as hidden.
+//!
+//! Reading these files waits for an `execve` in the caller's process. That is safe here: an `execve`
+//! takes that lock only once all other threads have ended, and this one is waiting for our reply.
+
+use std::{os::fd::RawFd, time::Duration};
+
+use baton_host::Host;
+
+use crate::{
+    buffer::{Batch, Target},
+    caller,
+};
+
+/// How long to wait for a caller to fall asleep. The call counts as hidden after that.
+const LOOKS_MAX: usize = 10_000;
+const YIELDS_MAX: usize = 2;
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// A system call's number and arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Call(libc::c_long, [u64; 6]);
+
+/// What a call that writes says of itself.
+#[derive(Clone, Copy)]
+pub struct Write {
+    /// Those of `pwritev2`.
+    pub flags: i32,
+    pub length: Length,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Length {
+    Bytes(u64),
+    Buffers(u64),
+    Unknown,
+}
+
+impl Write {
+    /// Whether it appends, given whether its descriptor does.
+    pub fn appends(self, by_descriptor: bool) -> bool {
+        self.flags & libc::RWF_APPEND != 0 || by_descriptor && self.flags & libc::RWF_NOAPPEND == 0
+    }
+}
+
+impl Call {
+    /// The call of a thread that is waiting for our reply. `None` if it is hidden.
+    ///
+    /// A call shows only while its thread sleeps. That thread may have been put off the processor
+    /// after it sent the request, most often by us, but it has nothing left to do except sleep.
+    pub async fn of(host: &Host, thread: u32) -> Option<Self> {
+        for look in 0..LOOKS_MAX {
+            match caller::read(thread, "syscall")? {
+                text if !text.starts_with("running") => return Self::parse(&text),
+                _ if look < YIELDS_MAX => std::thread::yield_now(),
+                _ => host.sleep(LOOK_EVERY).await,
+            }
+        }
+        None
+    }
+
+    /// The same, but a thread that has yet to fall asleep counts as hidden.
+    pub fn if_asleep(thread: u32) -> Option<Self> {
+        Self::parse(&caller::read(thread, "syscall")?)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut words = text.split_whitespace();
+        let number = words.next()?.parse().ok()?;
+        let hex = |word: &str| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok();
+        let words: [u64; 8] = words.map(hex).collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        let [args @ .., _stack, counter] = words;
+        // A worker of `io_uring` shows the call during which it was made, but has no program counter.
+        (counter != 0).then_some(Self(number, args))
+    }
+
+    pub fn number(self) -> libc::c_long {
+        self.0
+    }
+
+    pub fn arguments(self) -> [u64; 6] {
+        self.1
+    }
+
+    /// The numbers of a 32-bit program differ. None of its calls that write has one of these.
+    pub fn as_write(self) -> Option<Write> {
+        let Self(number, [_, _, count, _, _, flags]) = self;
+        let (length, flags) = match number {
+            libc::SYS_write | libc::SYS_pwrite64 => (Length::Bytes(count), 0),
+            libc::SYS_writev | libc::SYS_pwritev => (Length::Buffers(count), 0),
+            libc::SYS_pwritev2 => (Length::Buffers(count), flags as i32),
+            libc::SYS_splice | libc::SYS_copy_file_range => (Length::Unknown, 0),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_sendfile => (Length::Unknown, 0),
+            _ => return None,
+        };
+        Some(Write { flags, length })
+    }
+
+    /// Where the call finds what it writes.
+    pub fn source(self) -> Option<Target> {
+        let Self(_, [_, address, ..]) = self;
+        match self.as_write()?.length {
+            Length::Bytes(len) => Some(Target::One { address, len }),
+            Length::Buffers(count) => Some(Target::Vector { address, count }),
+            Length::Unknown => None,
+        }
+    }
+
+    pub fn as_batch(self) -> Option<Batch> {
+        let Self(number, [_, count, address, ..]) = self;
+        (number == libc::SYS_io_submit).then_some(Batch { address, count })
+    }
+
+    /// The flags, if the call opens a file.
+    pub fn as_open(self) -> Option<i32> {
+        match self {
+            Self(libc::SYS_openat, [_, _, flags, ..]) => Some(flags as i32),
+            #[cfg(target_arch = "x86_64")]
+            Self(libc::SYS_open, [_, flags, ..]) => Some(flags as i32),
+            _ => None,
+        }
+    }
+
+    /// The descriptor through which the call sets a lock or a time.
+    pub fn descriptor(self) -> Option<RawFd> {
+        match self {
+            Self(libc::SYS_fcntl | libc::SYS_flock, [fd, ..])
+            | Self(libc::SYS_utimensat, [fd, 0, ..]) => Some(fd as RawFd),
+            _ => None,
+        }
+    }
+
+    /// The descriptor from which the call reads.
+    pub fn read_descriptor(self) -> Option<RawFd> {
+        let Self(number, [first, second, ..]) = self;
+        let fd = match number {
+            libc::SYS_read | libc::SYS_pread64 | libc::SYS_splice | libc::SYS_copy_file_range => {
+                first
+            }
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => first,
+            // That leaves `sendfile`.
+            _ if self.as_write()?.length == Length::Unknown => second,
+            _ => return None,
+        };
+        Some(fd as RawFd)
+    }
+
+    pub fn is_truncation_to(self, size: u64) -> bool {
+        self.0 == libc::SYS_ftruncate && self.1[1] == size
+    }
+}
+
+/// Whether the sleeping thread's `SETATTR` began as a request to change attributes, and not inside
+/// a write. `None` if its stack does not say.
+pub fn asked_for_attributes(thread: u32) -> Option<bool> {
+    // The first is called through a table, and the second has its address taken, so both exist.
+    let is_within = |function| caller::is_within(thread, function);
+    is_within(" fuse_setattr+").then_some(true).or(is_within(" fuse_direct_IO+").then_some(false))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_programs_own_thread_shows_its_call() {
+        let text = |end| format!("{} 0x3 0x10 0x0 0x0 0x0 0x0 {end}\n", libc::SYS_ftruncate);
+        assert!(Call::parse(&text("0x7ffc 0x7fda")).is_some_and(|call| call.is_truncation_to(16)));
+        assert_eq!(Call::parse(&text("0x0 0x0")), None);
+        assert_eq!(Call::parse("-1 0x7ffc 0x7fda\n"), None);
+    }
+}

@@ -1,0 +1,230 @@
+//! What a thread that is waiting for our reply is in the middle of.
+//!
+//! A request does not say why it is made. `GETATTR` is the same for a `stat` as for the check on
+//! each directory of a path, though the check needs far less. `/proc` tells them apart, but only
+//! to root, and not always. So each answer here is a sure yes or a "cannot tell", which costs speed.
+
+use std::{fs::File, io::Read, sync::LazyLock};
+
+use baton_fuse_proto::request::{Request, UNKNOWN_THREAD};
+use baton_wire::fs::Attr;
+
+/// Room for the deepest stack that the kernel shows.
+const HEAD_LEN: usize = 4096;
+/// A thread that has spent this many clock ticks outside the kernel has left its call.
+pub const TICKS_OUTSIDE: u64 = 2;
+
+/// Whether `/proc` numbers threads as our requests do.
+pub(crate) static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
+    let shown = std::fs::read_link("/proc/self");
+    shown.is_ok_and(|pid| pid.as_os_str() == std::process::id().to_string().as_str())
+});
+
+/// Whether the thread will use the attributes only to check its permissions.
+pub fn checks_permission(thread: u32) -> bool {
+    // The kernel calls these functions through a table, so they are never inlined.
+    is_within(thread, " fuse_permission+")
+}
+
+/// Whether the thread's root is some directory below the root of its mount namespace.
+pub fn is_chrooted(thread: u32) -> bool {
+    *IS_OUR_PROC
+        && std::fs::read_link(format!("/proc/{thread}/root"))
+            .is_ok_and(|root| root.as_os_str() != "/")
+}
+
+/// Whether the thread is looking up the very name that it is to create with `O_EXCL`.
+pub fn creates_exclusively(thread: u32) -> bool {
+    opens_exclusively(thread) && is_within(thread, " fuse_atomic_open+")
+}
+
+/// Whether the thread's system call is an `open` with `O_CREAT | O_EXCL`.
+pub fn opens_exclusively(thread: u32) -> bool {
+    let wanted = libc::O_CREAT | libc::O_EXCL;
+    let flags = read(thread, "syscall").and_then(|call| open_flags(&call));
+    flags.is_some_and(|flags| flags & wanted == wanted)
+}
+
+/// Whether the thread is not one that the kernel has started for an `io_uring`.
+pub fn is_programs_own(thread: u32) -> bool {
+    read(thread, "comm").is_some_and(|name| !name.starts_with("iou-"))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// It has a CPU, or is waiting for one.
+    Runnable,
+    /// It is waiting for a lock.
+    HeldUp,
+    /// It is waiting for something that a signal would end, or has been stopped.
+    Idle,
+}
+
+/// `None` if we cannot see the thread.
+pub fn state(thread: u32) -> Option<State> {
+    // It may have gone on to an `execve`, which `stat` can wait for. A name's newlines are escaped.
+    Some(match read(thread, "status")?.split_once("\nState:\t")?.1.chars().next()? {
+        'R' => State::Runnable,
+        'D' => State::HeldUp,
+        _ => State::Idle,
+    })
+}
+
+pub fn is_held_up(thread: u32) -> Option<bool> {
+    Some(state(thread)? == State::HeldUp)
+}
+
+/// Whether the thread has a CPU or is waiting for one, and how many clock ticks it has spent
+/// outside the kernel. `None` if we cannot see it.
+pub fn progress(thread: u32) -> Option<(bool, u64)> {
+    const USER_TIME_FIELD: usize = 11;
+    let status = read(thread, "stat")?;
+    let fields = status.rsplit_once(") ")?.1;
+    Some((fields.starts_with('R'), fields.split(' ').nth(USER_TIME_FIELD)?.parse().ok()?))
+}
+
+/// How many calls like `read` and `sendfile` it has returned from. Those of an `io_uring` do not count.
+pub fn finished_reads(thread: u32) -> Option<u64> {
+    io_count(thread, "syscr: ")
+}
+
+/// The same for calls like `write`.
+pub fn finished_writes(thread: u32) -> Option<u64> {
+    io_count(thread, "syscw: ")
+}
+
+fn io_count(thread: u32, label: &str) -> Option<u64> {
+    read(thread, "io")?.lines().find_map(|it| it.strip_prefix(label))?.parse().ok()
+}
+
+/// By their numbers in `linux/capability.h`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Capability {
+    Chown = 0,
+    IgnoreModes = 1,
+    ReadAnything = 2,
+    ActAsOwner = 3,
+    KeepSetId = 4,
+}
+
+/// The calling thread's status, if the credentials in it are those of the request.
+///
+/// `/proc` shows a thread's own, and the kernel can make a call under others. An `io_uring`'s worker
+/// always does: it keeps those that it was started with, and acts under the submitter's.
+fn credentials(request: &Request) -> Option<String> {
+    (!may_be_worker(request.pid)).then(|| status_of(request))?
+}
+
+fn status_of(request: &Request) -> Option<String> {
+    // The groups can fill more than a page. The thread's name can be any bytes.
+    let status = std::fs::read(format!("/proc/{}/status", request.pid)).ok()?;
+    let status = String::from_utf8_lossy(&status).into_owned();
+    // The fourth id is the one for file systems.
+    let id = |name| field(&status, name)?.split_whitespace().nth(3)?.parse().ok();
+    ((id("Uid:")?, id("Gid:")?) == (request.caller.uid, request.caller.gid)).then_some(status)
+}
+
+/// Any thread can be given any name, but only the kernel sets this flag. The thread must be waiting
+/// for us: reading `stat` waits for an `execve`.
+fn may_be_worker(thread: u32) -> bool {
+    const FLAGS_FIELD: usize = 6;
+    const PF_IO_WORKER: u64 = 0x10;
+    let flags =
+        |stat: String| stat.rsplit_once(") ")?.1.split(' ').nth(FLAGS_FIELD)?.parse::<u64>().ok();
+    read(thread, "stat").and_then(flags).is_none_or(|flags| flags & PF_IO_WORKER != 0)
+}
+
+fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.split('\n').find_map(|line| line.strip_prefix(name))
+}
+
+/// Whether [`is_capable`] can tell for this caller.
+pub fn is_visible(request: &Request) -> bool {
+    credentials(request).is_some()
+}
+
+/// A request carries only its caller's primary group. `None` if we cannot see the others.
+pub fn is_in_group(request: &Request, gid: u32) -> Option<bool> {
+    has_group(&credentials(request)?, gid)
+}
+
+/// The same for a write, whose thread need not be waiting.
+pub fn is_writer_in_group(request: &Request, gid: u32) -> Option<bool> {
+    has_group(&is_programs_own(request.pid).then(|| status_of(request))??, gid)
+}
+
+fn has_group(status: &str, gid: u32) -> Option<bool> {
+    Some(field(status, "Groups:")?.split_whitespace().any(|group| group.parse() == Ok(gid)))
+}
+
+/// Whether the caller has the capability over this inode. Anyone can have them all in a user
+/// namespace of their own, where they count only over the users and groups that it maps.
+pub fn is_capable(request: &Request, capability: Capability, attr: &Attr) -> bool {
+    let Some(status) = credentials(request) else { return false };
+    let read = |file| std::fs::read(format!("/proc/{}/{file}", request.pid)).unwrap_or_default();
+    let text = |file| String::from_utf8_lossy(&read(file)).into_owned();
+    let effective = field(&status, "CapEff:");
+    let effective = effective.and_then(|bits| u64::from_str_radix(bits.trim(), 16).ok());
+    let maps = |file, id: u32| {
+        text(file).lines().any(|line| {
+            let numbers: Vec<u64> = line.split_whitespace().flat_map(str::parse).collect();
+            matches!(numbers[..], [_, first, count] if (first..first + count).contains(&id.into()))
+        })
+    };
+    effective.is_some_and(|bits| bits >> capability as u32 & 1 == 1)
+        && maps("uid_map", attr.uid)
+        && (capability == Capability::ActAsOwner || maps("gid_map", attr.gid))
+}
+
+pub(crate) fn is_within(thread: u32, function: &str) -> bool {
+    read(thread, "stack").is_some_and(|stack| stack.contains(function))
+}
+
+/// `call` is a system call's number and then its arguments.
+fn open_flags(call: &str) -> Option<i32> {
+    let mut words = call.split(' ');
+    let place = match words.next()?.parse().ok()? {
+        libc::SYS_openat => 2,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => 1,
+        _ => return None,
+    };
+    Some(u64::from_str_radix(words.nth(place)?.strip_prefix("0x")?, 16).ok()? as i32)
+}
+
+pub fn control_groups(thread: u32) -> Option<String> {
+    read(thread, "cgroup").filter(|list| list.len() < HEAD_LEN)
+}
+
+pub fn is_named(thread: u32, name: &str) -> bool {
+    read(thread, "comm").is_some_and(|it| it.trim_end() == name)
+}
+
+pub(crate) fn read(thread: u32, file: &str) -> Option<String> {
+    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
+        return None;
+    }
+    let mut head = [0; HEAD_LEN];
+    let len =
+        File::open(format!("/proc/{thread}/task/{thread}/{file}")).ok()?.read(&mut head).ok()?;
+    Some(String::from_utf8_lossy(&head[..len]).into_owned())
+}
+
+pub fn is_from_process(request: &Request, process: u32) -> bool {
+    // SAFETY: signal 0 only asks whether the process has such a thread.
+    unsafe { libc::syscall(libc::SYS_tgkill, process, request.pid, 0) == 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_open_has_flags() {
+        let call =
+            |number| format!("{number} 0xffffff9c 0x7f00 0x800c1 0x1a4 0x0 0x0 0x7ffc 0x7fda");
+        assert_eq!(open_flags(&call(libc::SYS_openat)), Some(0x800c1));
+        assert_eq!(open_flags(&call(libc::SYS_statx)), None);
+        assert_eq!(open_flags("running\n"), None);
+    }
+}

@@ -1,0 +1,130 @@
+//! Finding the threads that are in the middle of a read through the page cache, or of a step of a walk.
+//!
+//! Neither need send a request, so any thread of the machine is a [`Suspect`] until it has been seen
+//! elsewhere. Looking can wait for an `execve`, which may be waiting for us, so it is for helper threads.
+
+use std::{io, thread, time::Duration};
+
+use rustix::{
+    fs::CWD,
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
+
+use crate::{
+    call::Call,
+    caller::{self, State, TICKS_OUTSIDE},
+    processes::{self, FileId},
+    stack,
+};
+
+/// The kernel calls the first through a table, but may leave it by a jump.
+const READS: [&str; 3] = [" fuse_file_read_iter+", " filemap_read+", " filemap_splice_read+"];
+/// Where a read can sleep with pages in hand, before it has looked at the size.
+const WAITS_FOR_PAGES: [&str; 4] =
+    [" filemap_get_pages", " folio_wait_bit", " fuse_read_folio+", " page_cache_"];
+/// A thread that has been on a CPU at this many looks is put off it for the next.
+const LOOKS_BEFORE_VISIT: u32 = 30;
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sight {
+    /// Any read that it was in at the first look has settled on its length. Or we cannot see the thread.
+    Cleared,
+    /// It may be in such a read, of any file, and needs only a CPU.
+    Awake,
+    /// It is waiting for a page of the file.
+    Asleep,
+}
+
+#[derive(Clone, Copy)]
+pub struct Suspect {
+    pub thread: u32,
+    /// Its finished reads and its clock ticks outside the kernel, when it was first found awake.
+    counts: Option<(Option<u64>, u64)>,
+    looks_on_cpu: u32,
+}
+
+/// Only a thread that waits for a request of its own can be in a read and seem idle.
+pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
+    let mut threads = Vec::new();
+    if stack::is_visible() {
+        for process in processes::all()? {
+            let listed = processes::numbers_in(&format!("/proc/{process}/task"));
+            threads.extend(processes::unless_gone(listed)?.unwrap_or_default());
+        }
+    }
+    threads.retain(|it| with_idle || caller::state(*it).is_some_and(|state| state != State::Idle));
+    Ok(threads.into_iter().map(Suspect::new).collect())
+}
+
+/// Those that may have passed a check of permissions unasked, and have yet to take that step.
+pub fn still_in_step(suspects: Vec<Suspect>) -> Vec<Suspect> {
+    let is_in_step = |it: &Suspect| stack::is_put_off_in_step(it.thread);
+    let (mut left, others): (Vec<_>, Vec<_>) = suspects.into_iter().partition(is_in_step);
+    // A thread on a CPU shows nothing, and may have been put there just now. So it takes two looks in a row.
+    thread::sleep(LOOK_EVERY);
+    left.extend(others.into_iter().filter(is_in_step));
+    left
+}
+
+impl Suspect {
+    pub fn new(thread: u32) -> Self {
+        Self { thread, counts: None, looks_on_cpu: 0 }
+    }
+
+    pub fn look(&mut self, file: FileId) -> Sight {
+        self.try_look(file).unwrap_or(Sight::Cleared)
+    }
+
+    fn try_look(&mut self, file: FileId) -> Option<Sight> {
+        let thread = self.thread;
+        let _visit = (self.looks_on_cpu >= LOOKS_BEFORE_VISIT).then(|| Visit::to_cpu_of(thread));
+        // A thread on a CPU shows no stack. One that begins to run shows a part, and not the same part twice.
+        let (stack, state) = (caller::read(thread, "stack")?, caller::state(thread)?);
+        let is_in = |functions: &[&str]| functions.iter().any(|it| stack.contains(it));
+        if stack.is_empty() && state == State::Idle && has_exited(thread) {
+            return None;
+        } else if stack.is_empty() || caller::read(thread, "stack")? != stack {
+            self.looks_on_cpu += 1;
+        } else if !is_in(&READS) {
+            return None;
+        } else if state != State::Runnable {
+            return (is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, file))
+                .then_some(Sight::Asleep);
+        }
+        let (reads, (_, ticks)) = (caller::finished_reads(thread), caller::progress(thread)?);
+        let (reads_at_first, ticks_at_first) = *self.counts.get_or_insert((reads, ticks));
+        (reads == reads_at_first && ticks < ticks_at_first + TICKS_OUTSIDE).then_some(Sight::Awake)
+    }
+}
+
+/// While it lives, the calling thread runs on another's CPU, which makes that one show its stack.
+struct Visit(CpuSet);
+
+impl Visit {
+    fn to_cpu_of(thread: u32) -> Option<Self> {
+        const CPU_FIELD: usize = 36;
+        let stat = caller::read(thread, "stat")?;
+        let number = stat.rsplit_once(") ")?.1.split(' ').nth(CPU_FIELD)?.parse().ok();
+        let (mut cpu, home) = (CpuSet::new(), sched_getaffinity(None).ok()?);
+        cpu.set(number.filter(|it| *it < CpuSet::MAX_CPU)?);
+        sched_setaffinity(None, &cpu).ok().map(|()| Self(home))
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        let _stays_where_it_is = sched_setaffinity(None, &self.0);
+    }
+}
+
+fn has_exited(thread: u32) -> bool {
+    stack::state(thread).is_none_or(|state| matches!(state, 'Z' | 'X'))
+}
+
+/// False if the sleeping thread's call surely reads another file, or the same through another mount.
+fn may_be_reading(thread: u32, file: FileId) -> bool {
+    let Some(fd) = Call::if_asleep(thread).and_then(Call::read_descriptor) else { return true };
+    !processes::identify(CWD, &format!("/proc/{thread}/task/{thread}/fd/{fd}"))
+        .is_ok_and(|read| read != Some(file))
+}

@@ -1,0 +1,31 @@
+//! What a mount needs of Linux: `/dev/fuse`, mounting, `/proc`, `fanotify` and eBPF. It knows nothing of tokens.
+
+pub mod aside;
+pub mod borrow;
+pub mod bpf;
+pub mod buffer;
+pub mod call;
+pub mod caller;
+pub mod census;
+pub mod connection;
+pub mod device;
+pub mod file_leases;
+pub mod forks;
+pub mod gate;
+pub mod guard;
+pub mod init;
+pub mod inodes;
+pub mod mount;
+pub mod pool;
+pub mod power;
+pub mod processes;
+pub mod reckoning;
+pub mod remains;
+pub mod restrictions;
+pub mod root;
+pub mod seal;
+pub mod shelf;
+pub mod sleeve;
+pub mod stack;
+pub mod tails;
+pub mod witness;

@@ -1,0 +1,248 @@
+//! Where a thread is inside the kernel, for the answers that depend on it. Only root can see that.
+
+use std::time::Duration;
+
+use baton_host::Host;
+use rustix::{
+    io::Errno,
+    process::{Pid, test_kill_process},
+};
+
+use crate::caller;
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// The names of the functions that a thread is in.
+pub struct Stack(String);
+
+impl Stack {
+    /// The stack of a thread that is waiting for our reply. `None` if it cannot be seen.
+    ///
+    /// A thread that is still on a processor shows none, but it has nothing left to do except sleep.
+    pub async fn of_caller(host: &Host, thread: u32) -> Option<Self> {
+        let mut was_asleep = false;
+        loop {
+            // A thread that begins to run meanwhile shows only a part, and not the same part twice.
+            let stack = caller::read(thread, "stack")?;
+            if stack.contains(" fuse_") && caller::read(thread, "stack")? == stack {
+                return Some(Self(stack));
+            }
+            if was_asleep {
+                return None;
+            }
+            was_asleep = state(thread)? != 'R';
+            if !was_asleep {
+                host.sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+
+    /// Whether the kernel may compare what this lookup finds with the other name of a rename. Every
+    /// way into a rename has that word in its name. An overlay compares inodes of its own.
+    pub fn is_in_rename(&self) -> bool {
+        self.0.contains("rename") && !self.0.contains(" ovl_")
+    }
+
+    pub fn is_in_unlink(&self) -> bool {
+        self.0.contains("unlink") && !self.0.contains(" ovl_")
+    }
+
+    /// Whether a rename or an `rmdir` is looking up a name that it is to change, and none on the way there.
+    pub fn looks_up_name_to_change(&self) -> bool {
+        let has = |function| self.0.contains(function);
+        (has("rename") || has("rmdir")) && !has(" link_path_walk") && !has(" ovl_")
+    }
+
+    /// Whether a `link` is confirming its old name. It holds no lock yet.
+    pub fn confirms_name_to_link(&self) -> bool {
+        let has = |function| self.0.contains(function);
+        (has(" do_linkat+") || has(" filename_linkat+"))
+            && has(" filename_lookup+")
+            && !has(" fuse_lookup+")
+            && !has(" ovl_")
+    }
+
+    /// Whether the thread is passing through a directory, to a name in it or to its parent. The walk
+    /// has several callers and is large, so it is never inlined.
+    pub fn is_walking(&self) -> bool {
+        self.0.contains(" link_path_walk") || self.0.contains(" lookup_one")
+    }
+
+    /// Whether that is the walk of a program's own path, which comes before any lock is taken.
+    pub fn walks_without_locks(&self) -> bool {
+        self.0.contains(" link_path_walk") && !self.0.contains(" ovl_")
+    }
+
+    /// Whether the kernel does not have the name that it is looking up. Otherwise it only confirms it.
+    pub fn looks_up_anew(&self) -> bool {
+        self.0.contains(" fuse_lookup+") || self.0.contains(" fuse_atomic_open+")
+    }
+
+    /// Whether a program's own path has led to a name that the kernel has, and that the call is not to change.
+    pub fn confirms_name_to_use(&self) -> bool {
+        let walks = [" link_path_walk", " path_lookupat", " path_openat", " filename_create"];
+        walks.iter().any(|function| self.0.contains(function))
+            && !self.looks_up_anew()
+            && !self.0.contains(" ovl_")
+    }
+
+    /// Whether this is a walk's last word on a name, so that its call is over if there is none.
+    pub fn fails_if_absent(&self) -> bool {
+        self.looks_up_anew() && self.0.contains("lookup_slow") && !self.0.contains(" ovl_")
+    }
+
+    /// Whether a `chdir` or a `chroot` has found its directory. Unlike `fchdir`, they try again after `ESTALE`.
+    pub fn enters_path(&self) -> bool {
+        self.is_in_chdir() && self.checks_end_of_path()
+    }
+
+    pub fn is_in_chdir(&self) -> bool {
+        (self.0.contains("sys_chdir+") || self.0.contains("sys_chroot+"))
+            && !self.0.contains(" ovl_")
+    }
+
+    /// Whether the directory is about to become the thread's working directory, by a path or a descriptor.
+    pub fn enters_directory(&self) -> bool {
+        self.0.contains("chdir+") && self.checks_end_of_path()
+    }
+
+    /// Whether a program is opening a path, which it would walk again after `ESTALE`.
+    pub fn opens_path(&self) -> bool {
+        self.0.contains(" path_openat") && !self.0.contains(" ovl_")
+    }
+
+    /// Whether that is with `O_PATH`, of which we hear nothing but the walk.
+    pub fn opens_path_only(&self) -> bool {
+        self.opens_path() && self.0.contains(" path_lookupat")
+    }
+
+    /// Whether the thread is checking its right to change or open a directory.
+    pub fn checks_end_of_path(&self) -> bool {
+        self.0.contains(" fuse_permission+") && !self.is_walking()
+    }
+}
+
+/// How far a thread that we have answered has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    MayBeWaking,
+    /// It is running or waiting for a processor, and its stack shows nothing of ours.
+    NoSign,
+    MovedOn,
+}
+
+pub fn progress(thread: u32) -> Progress {
+    match state(thread) {
+        // Our reply made it runnable, and until it has acted on that it can wait only for locks.
+        Some('R' | 'D') => match caller::read(thread, "stack") {
+            Some(stack) if !stack.contains(" fuse_") || waits_for_page(&stack) => Progress::NoSign,
+            _ => Progress::MayBeWaking,
+        },
+        Some(_) if waits_for_listings_buffer(thread) => Progress::MayBeWaking,
+        Some(_) => Progress::MovedOn,
+        None if has_ended(thread) => Progress::MovedOn,
+        None => Progress::MayBeWaking,
+    }
+}
+
+/// That is an ordinary sleep if a `userfaultfd` is to supply the page. Other sleepers' stacks may be behind an `execve`.
+fn waits_for_listings_buffer(thread: u32) -> bool {
+    caller::read(thread, "wchan").is_some_and(|it| it.contains("userfault"))
+        && caller::read(thread, "stack").is_some_and(|it| it.contains(" fuse_readdir"))
+}
+
+/// The same for the step that follows a check of a directory's permissions: to find a name there, and ask
+/// about it, or to enter. Neither waits for a lock while it has the name in hand.
+pub fn progress_of_step(thread: u32) -> Progress {
+    match (state(thread), caller::read(thread, "stack")) {
+        (Some('R'), Some(stack)) if is_in_step(&stack) => Progress::MayBeWaking,
+        (Some('R'), _) => Progress::NoSign,
+        _ => Progress::MovedOn,
+    }
+}
+
+/// Whether the thread is waiting for a processor in such a step, on any file system, and not to act on a reply.
+pub fn is_put_off_in_step(thread: u32) -> bool {
+    let is_there = |stack: String| is_in_step(&stack) && !stack.contains(" request_wait_answer");
+    state(thread) == Some('R') && caller::read(thread, "stack").is_some_and(is_there)
+}
+
+/// Whether a thread of ours is asleep in the kernel, and not for a reply. True also if it cannot be seen.
+pub fn waits_for_lock(thread: u32) -> bool {
+    state(thread).is_none_or(|state| state == 'D')
+        && !caller::read(thread, "stack").is_some_and(|it| it.contains(" request_wait_answer"))
+}
+
+fn is_in_step(stack: &str) -> bool {
+    let signs = [" link_path_walk", " path_lookupat", " path_openat", " lookup_one", "chdir+"];
+    signs.iter().any(|it| stack.contains(it))
+}
+
+/// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.
+pub fn allocation_waits_for_page(thread: u32) -> bool {
+    let is_there =
+        |stack: String| stack.contains(" fuse_file_fallocate+") && sleeps_on_page(&stack);
+    caller::read(thread, "stack").is_some_and(is_there)
+}
+
+/// Whether a thread that has brought the kernel a file's size has cleared what lies beyond that, and is
+/// only left dropping the other pages.
+pub fn is_past_clearing(thread: u32) -> bool {
+    let is_there =
+        |stack: String| stack.contains(" invalidate_inode_pages2") && sleeps_on_page(&stack);
+    caller::read(thread, "stack").is_some_and(is_there)
+}
+
+/// Whether such a thread is asleep until it can have a page that it is to clear.
+pub fn waits_to_clear(thread: u32) -> bool {
+    let is_there =
+        |stack: String| stack.contains(" truncate_inode_pages") && sleeps_on_page(&stack);
+    caller::read(thread, "stack").is_some_and(is_there) && state(thread) == Some('D')
+}
+
+/// Whether the thread sleeps in the last step of a write past the page cache, which drops the written pages
+/// after the size has been raised. The drops that come before that are made by other functions.
+pub fn waits_at_end_of_write(thread: u32) -> bool {
+    let Some(stack) = caller::read(thread, "stack") else { return false };
+    let mut frames = stack.lines().skip_while(|it| !it.contains(" invalidate_inode_pages2_range+"));
+    let writes = [" fuse_direct_write_iter+", " fuse_file_write_iter+"];
+    frames.nth(1).is_some_and(|frame| writes.iter().any(|function| frame.contains(function)))
+        && caller::read(thread, "stack").as_ref() == Some(&stack)
+}
+
+pub fn is_yielding(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| stack.contains("sched_yield"))
+}
+
+pub fn is_renaming(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| Stack(stack).is_in_rename())
+}
+
+pub fn is_setting_attributes(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| stack.contains(" fuse_do_setattr+"))
+}
+
+/// Before Linux 6.16 FUSE has a wait of its own for a write-back.
+fn sleeps_on_page(stack: &str) -> bool {
+    let waits = [" folio_wait_bit", " wait_on_page_bit", " fuse_wait_on_", " fuse_launder_"];
+    waits.iter().any(|function| stack.contains(function))
+}
+
+/// Whether this process can see threads' stacks.
+pub fn is_visible() -> bool {
+    caller::read(std::process::id(), "stack").is_some()
+}
+
+/// A read or write that has got this far is done with names and attributes.
+fn waits_for_page(stack: &str) -> bool {
+    stack.contains(" filemap_read+") || stack.contains(" fuse_perform_write+")
+}
+
+pub fn has_ended(thread: u32) -> bool {
+    Pid::from_raw(thread as i32).is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
+}
+
+/// Not from `stat`, which waits for an `execve` that may be waiting for us.
+pub(crate) fn state(thread: u32) -> Option<char> {
+    caller::read(thread, "status")?.split_once("\nState:\t")?.1.chars().next()
+}
