@@ -25,11 +25,13 @@ mod owner;
 mod parents;
 mod places;
 mod programs;
+mod read;
 mod rights;
 mod rollback;
 mod truncation;
 mod turns;
 mod workplaces;
+mod write;
 
 use std::{cell::RefCell, rc::Rc};
 
