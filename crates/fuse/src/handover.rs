@@ -5,7 +5,6 @@
 
 use std::io;
 
-use baton_fuse_coherence;
 use baton_fuse_proto::request::Node;
 use baton_fuse_sys::init::Features;
 use baton_wire::{Level, Since, WIRE_VERSION, decode, encode, fs::Name};
@@ -73,7 +72,7 @@ pub struct Handover {
     /// The threads that are yet to act on a crashed daemon's reply, and the directories of its names.
     #[serde(with = "Since::<7>")]
     pub late_callers: Vec<(u32, Node)>,
-    /// The [lasting absences](baton_fuse_coherence::absences) that a crashed daemon could not take back.
+    /// The lasting absences that a crashed daemon could not take back.
     #[serde(with = "Since::<7>")]
     pub absences: Vec<(Node, Name)>,
 }
