@@ -42,3 +42,13 @@ Lifetimes, lasting absences, prefetch and snapshots were the first suspects, sin
 
 The test is `former_names::a_rename_that_is_bound_to_fail_does_not_bring_a_removed_directory_back`. It holds the rename behind its target's lock, removes the source on another mount, and slows the network so that lookups span the notice.
 It failed 4 runs of 4 before, and passed 10 of 10 after. Its first form passed on the old code: the name had a lifetime, whose recall barred all walks until the rename was over.
+
+The usual mix of the checker seldom meets this. A throwaway build made it dense: only the programs of `record/names.rs`, only directories, and on each node two threads that change names with rests of
+at most 5 ms, and three that look up a random name. In runs of `baton check run calm --seconds 30` on two cores, of about 30,000 calls each:
+
+| Build | Runs with a wrong answer |
+|---|---|
+| Before | 6 of 10 |
+| After | 0 of 18 |
+
+The checker can blame a later, innocent lookup: `mkdir` gives no inode number, so the search takes the old answer for the new directory's.
