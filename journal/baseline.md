@@ -4,7 +4,7 @@ The main job first ran from start to finish, with right answers, at commit `ba7c
 adapter into the node". It is tagged `baseline`.
 
 Eight nodes with four threads on each mount, on one quiet 32-core virtual machine, TLS on. One run of each; the flat-out rows
-measured 6 s. Every row had 0 wrong answers and 0 errors. [docs/benchmarks.md](../docs/benchmarks.md) has repeated runs.
+measured 6 s. Every row had 0 wrong answers and 0 errors. [A later comparison](an-older-build-beside-its-peers.md) has repeated runs.
 
 | Scenario | Result |
 |---|---|

@@ -58,7 +58,7 @@ them: all eight nodes share one machine here, and one's warming slows another's 
 The last row is the best, and as a standing price it would be reckless. With a working set that never fits, a node at the studio's pace would fetch
 140 MB/s for ever and use a third of a core. **So it is a reserve**: 2 GiB at that price, which takes ten minutes to fill again. A new shot is warmed
 in its first seconds, and the long-run cost is at most 3.5 MB/s more. It is used only where a fetch can take under 0.4 ms, and queueing still stops it.
-The price is a quarter more CPU while it lasts, which is the whole of a short benchmark. [benchmarks.md](../docs/benchmarks.md) has the result.
+The price is a quarter more CPU while it lasts, which is the whole of a short benchmark. [The comparison with peers](an-older-build-beside-its-peers.md) has the result.
 
 The switches are in the commit "Experiment: warm into the kernel's cache, and four ways to shorten a storm, each behind a switch".
 

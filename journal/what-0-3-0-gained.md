@@ -3,6 +3,7 @@
 **The question.** Most of this release's changes were timed alone, on a busy machine. What do they gain together, and what do they cost?
 
 **The answer.** The main job's p99 is a twentieth of 0.2.0's. Locks, creates and large files on eight mounts gained nothing, `tar` is slower, and most targets are missed.
+[A later timing](0-3-0-beside-its-peers.md) ran the peers side by side, and the targets that are not measured here.
 
 **Method.** Release builds of 0.2.0 (be9afbc) and of this release, alternately, three runs each, on a 32-core virtual machine (AMD EPYC) that ran nothing else.
 Eight nodes with eight mounts and default settings shared one disk, over loopback. No run had an error or a wrong answer. CPU is that of all the daemons. **Bold** is worse.
@@ -83,11 +84,11 @@ None of these causes was isolated.
   which was chosen on `commit`.
 - **A lock's p99 doubled** in the two quiet runs.
 - **`stream` read two fifths slower** in the two quiet runs, though the ranges overlap. The disk cache now writes what is read, and here all eight share one disk. [One mount's reads](data-lanes.md) raised the same suspicion.
-- **Flat-out `shot` varies almost threefold,** and only its best run matches the 167 of [the benchmarks' build](../docs/benchmarks.md).
+- **Flat-out `shot` varies almost threefold,** and only its best run matches the 167 of [the benchmarks' build](an-older-build-beside-its-peers.md).
 
 ## The targets
 
-MooseFS, 6737554 and 79df4b7 were not run again. Ratios to the first two use [the benchmarks](../docs/benchmarks.md#each-peer) and [an earlier timing](what-the-fixes-cost.md), so they are rough.
+MooseFS, 6737554 and 79df4b7 were not run again. Ratios to the first two use [the benchmarks](an-older-build-beside-its-peers.md#each-peer) and [an earlier timing](what-the-fixes-cost.md), so they are rough.
 0.2.0 stands in for 79df4b7, since [the two timed alike](what-removing-the-causes-cost.md). A linked result is from that entry, and was not repeated here.
 
 | The main job | Target | Result | |

@@ -45,7 +45,7 @@ We did not time the fixes one by one, or profile. These are the likely causes:
 The machine's CPUs waited for their host, in all, 5, 28 and 57 s in the rounds before and 13, 41 and 16 s in those after, each of about 145 s. The first round gave the 262 and the 484.
 `render`'s runs before differ widely among themselves, so its ratio is rough. `storm`'s p99 is the worst of just 24 rounds. A cost of a tenth may be noise.
 
-[The comparison with peers](../docs/benchmarks.md) had another load generator and other settings, and has not been repeated. But its figures for BatonFS's `shot` are close to those *before*,
+[The comparison with peers](an-older-build-beside-its-peers.md) had another load generator and other settings, and has not been repeated. But its figures for BatonFS's `shot` are close to those *before*,
 and its best peers had a paced p99 of 1,191 ms and did 23 tasks a second. So the lead on the main job is probably gone.
 Nothing here timed contended locks or appends, `io_uring`, a change of owner or a rebuild, where several of the fixes do their work.
 
