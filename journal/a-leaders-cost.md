@@ -30,7 +30,7 @@ No part is large. The thread waits for memory: one look into a hash table of tok
 - **Small files in a contended directory are not sent back** to their writer, or to those who list a large one, until somebody reads them.
 
 An early version of the first four took the sixty nodes from 1,441 files a second to 2,191, in one run each. With eight nodes all five save the leader about a tenth, and raise the rate only
-together with [overlapping creates](overlapping-creates.md). [docs/scale.md](../docs/scale.md) has the figure for 400.
+together with [overlapping creates](overlapping-creates.md). [A later entry](the-farm-again.md#before-the-fixes) has the figure for 400.
 
 ## What we left
 

@@ -18,7 +18,7 @@ In the last run a node had 22 MiB resident (7 private), 10 threads and 56 descri
 1,459 descriptors. The 39% was taken while leaders were still being moved back to the nodes that had started late.
 
 **Later, on 32 quiet cores,** 400 nodes were ready in 4.2 and 5.0 s, and 1,000 in 35 s, with 1,122 warnings that we did not read.
-[docs/scale.md](../docs/scale.md) has the rest.
+[A later entry](the-farm-again.md#before-the-fixes) has the rest.
 
 **On 12 cores, 1,000 never became ready.** At the time they needed about 13 cores just to idle, and had 12, so those runs
 cannot separate the design from the machine. In the simulator, with the real

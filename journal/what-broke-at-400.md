@@ -1,6 +1,6 @@
 # What broke at 400 nodes
 
-**Problem.** No loaded cluster had had more than 40 nodes. [docs/scale.md](../docs/scale.md) has the results at 400, and the machines. This
+**Problem.** No loaded cluster had had more than 40 nodes. [A later entry](the-farm-again.md#before-the-fixes) has the results at 400. This
 is what had to change to get them. Each figure is one run, on virtual machines whose speeds differ by a factor of two.
 
 **We expected the wrong things to break.** Our list began with 160,000 pairs of nodes shaking hands, the size of the map, and joining.
