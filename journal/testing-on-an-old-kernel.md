@@ -31,3 +31,14 @@ Taking the file's lock would also have shown that a truncation is over, with no 
 179 tests, over several builds, at about a minute of a core each. 165 pass, 9 fail for bugs that are open on every kernel, and 5 for what 6.1 lacks, which `expected-failures.txt` now lists.
 They are most of `mappings`, `appends` and `pins` in `calls`, `mount_point` and `older` in `fencing`, and four of `coherence`. The rest has not been run there, so more may fail.
 Five tests of pins and stores also pass on Debian's 6.12.100.
+
+For 0.3.0, 76 tests ran on 6.1.0-47: `restart`, `requests`, and an eighth of `calls`, `coherence`, `fencing` and `mappings`. 59 pass, and 7 fail as was listed. The other ten:
+
+| Tests | Why they fail |
+|---|---|
+| Seven of `restart` | They expect the mount to outlive a crash. They are now listed |
+| Both of `requests` | Create, write and close costs 4 requests to the shards, against a bound of 2. The cause was not sought. The other 13 calls are within their bounds |
+| `busy::overlapping_creates_*` | Its answers are right, but it demands that creates overlap, which takes 6.16 |
+
+Two guests with five brakes each were told to suspend, by `mem` and by `freeze`, with an alarm set. Neither was heard from again.
+No guest was tried without BatonFS, so that says nothing about the brake.
