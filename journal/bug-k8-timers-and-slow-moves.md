@@ -65,3 +65,11 @@ Seconds, over the three publishing jobs. The machine was shared and its load kep
 
 **Left.** The census takes 24 µs of CPU for each thread, of which listing them is 5. Opening `status` from the task's directory gained almost nothing. `stat` took 16 µs, but waits for an `execve`.
 `wchan` took 14, and we did not establish that it never does. Claims still go one at a time. 0.2.0 was not run again.
+
+## What the next audit found
+
+**It is still open.** With all of the above, an audit (seed 218718527, at a load of 65 to 125) saw `getcwd` old six times with no fault, for up to 1.4 s. All followed one rename, which returned after 2.05 s, and so probably at the limit for a kept lock.
+On the reader's node a `stat` at the lowest priority took 6.3 s in an unrelated directory, and an unrelated rename was stuck for 3.2 s. That resembles the departure for a kept lock. But that rename began 0.9 s after the move,
+and neither call named the moved directory's parent. It was not traced. One suspect, by reading: `lookups_landed` counts its wait for other names' callers towards the 2 s, even if they are only starved.
+
+The same run had 38 renames of directories that took 4 to 5.8 s, eight of them with no fault.
