@@ -245,3 +245,29 @@ Runs on earlier commits found the bugs that led to earlier fixes, and no verdict
   - A plain write through `io_uring` often gives `ESTALE` while another node is lengthening the file (K5).
   - When another program takes all the room on three disks of five at once, the whole tree can stall, reads too, until the room is back. That is R10. Its worst form was new after a885b0b, and has been mended.
   - Of two live copies of a node, one soon stops storing, but their mounts keep ending each other's leases, so both give `EIO` often.
+
+## For 0.3.0, again
+
+This was after quotas, limited and transient mounts, and the fixes of N13, N14, K8, K11, M11 and the suspend. Models that had written none of those did the testing, on a machine whose load was 65 to 125. None of it ran on the very last commit.
+
+| Check | Result |
+|---|---|
+| The audit: seed 218718527, 18 faults | 1,733,599 operations succeeded, nothing was lost, and `fsck` was clean. Beside the departures X3, X12 and K8's, it found [K8 with no fault, and slow moves](bug-k8-timers-and-slow-moves.md#what-the-next-audit-found). |
+| The bug cases | 63 of 139 gave a verdict, all right, C5 and C1c among them. The rest were not run. |
+| 54,863 fresh simulator seeds | All passed. Only 8,152 were on a build with transient mounts and quotas, and no seed sets a quota. |
+| A dense mix of directories' renames, which had shown N14 in 6 runs of 10 | Right in 8 runs of 30 s, after the changes to moves. |
+| Quotas and `du` beside a walk: 1,260 random changes, with kills, pauses and reloads | All 21 comparisons matched. With hard links across a quota's edge the count was one short, as the manual says. |
+| Overshoot: 45 runs with one to six writers | At most 20 MiB. Only the tree that was over got `EDQUOT`. |
+| `du` of 589,746 names, on tmpfs | 0.75 s. |
+| A read-only mount, remounted for writing | All 11 kinds of change gave `EROFS`. |
+| 51 transient mounts, ten of them killed | Every append was kept. |
+| 62,000 whole-file reads beside 309 rewrites | No wrong byte. Only 30 s of it had writes and faults, so it is weak evidence for the disk cache and prefetch. |
+| Upgrades: 0.2.0 and back under a render; format 5 after a crash; format 2 by import | Whole. |
+| Format 5 after a clean stop | **It failed once,** and was whole the second time. |
+
+**That failure** was "a release changed disks that it refused", where the new release will not start without `fanotify`. The script does not name the file. Node 0's identity was still of format 5, and no data file's times were later than the old release's last line.
+So our guess is that the first hashes were taken while the old release was still stopping. That is not shown, and the second run does not clear it.
+
+**A `SIGTERM` during a reload is lost.** A node ran on until it got a second one. By reading, `await_ending` has caught the signal but does not look at it before the `exec`. It is not mended.
+
+Not run: the soak of 1,800 s, the fuzzers under libFuzzer, and a transient mount that is paused, drained and then woken on real nodes.
