@@ -271,3 +271,8 @@ So our guess is that the first hashes were taken while the old release was still
 **A `SIGTERM` during a reload is lost.** A node ran on until it got a second one. By reading, `await_ending` has caught the signal but does not look at it before the `exec`. It is not mended.
 
 Not run: the soak of 1,800 s, the fuzzers under libFuzzer, and a transient mount that is paused, drained and then woken on real nodes.
+
+### K25
+
+In the last full run, `a_foreign_read_into_a_mapping_outlasts_a_call_that_saves_stores_or_is_reported` failed. Both of its files had lost their pinned pages within a second of the mount's start, and `msync` reported that with `EIO`.
+The logs show no fault. It then passed 153 runs of 153, sixteen at a time, and 152 of 152 without the fix of K24, so we kept that fix. Our guess is a purge of every file at a shard's first terms. The test is unchanged, and must still pass.
