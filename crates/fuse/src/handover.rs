@@ -116,6 +116,7 @@ mod tests {
     fn the_handover_format_of_a_released_level_never_changes() {
         let why = "no mount could be reloaded from or to that release; see docs/formats.md";
         assert_eq!(format(Level(6)), 1_827_266_708, "{why}");
+        assert_eq!(format(Level(7)), 2_046_590_755, "{why}");
     }
 
     #[test]

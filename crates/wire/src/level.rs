@@ -48,7 +48,7 @@ impl Level {
     /// This release reads the levels from here...
     pub const OLDEST: Self = Self::UNMARKED;
     /// ...to here. It writes the cluster's.
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     /// [`Self::NEWEST`] of the release that is running on this thread.
     pub fn of_release() -> Self {
@@ -198,8 +198,8 @@ mod tests {
 
     #[test]
     fn an_unknown_level_is_named_and_is_not_garbage() {
-        let error = Level::decode::<u8>(&Level(8).encode(&1_u8)).unwrap_err();
-        assert!(matches!(error, DecodeError::OtherFormat(OtherFormat(8))));
-        assert!(error.to_string().contains("in format 8, and this release reads only 5 to 7"));
+        let error = Level::decode::<u8>(&Level(9).encode(&1_u8)).unwrap_err();
+        assert!(matches!(error, DecodeError::OtherFormat(OtherFormat(9))));
+        assert!(error.to_string().contains("in format 9, and this release reads only 5 to 8"));
     }
 }

@@ -67,7 +67,7 @@ fn fuzz_map_updates() {
 #[test]
 fn fuzz_marks() {
     let change = MapChange::Node(NodeId(1), Default::default());
-    let examples = [5, 6, 7, 8].map(|level| Level(level).encode(&change));
+    let examples = [5, 6, 7, 8, 9].map(|level| Level(level).encode(&change));
     fuzz(&examples, 20_000, |bytes| {
         values!(bytes => MapChange, ClusterMap);
     });
