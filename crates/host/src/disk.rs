@@ -23,6 +23,10 @@ pub trait Disk: Send + Sync {
     fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     /// Makes the creations, renames and removals in a directory durable.
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
+    /// Fails if the node's next start would find another directory than this one.
+    fn check_place(&self) -> io::Result<()> {
+        Ok(())
+    }
     fn space(&self) -> io::Result<Space>;
     /// Says how much of the used space is a cache's, which gives way to whatever else needs it.
     fn set_reclaimable(&self, _bytes: u64) {}

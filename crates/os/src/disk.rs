@@ -3,18 +3,19 @@
 mod ballast;
 mod cache;
 mod patient;
+mod root;
 mod tenure;
 
 use std::{
     ffi::OsStr,
-    fs::{self, DirBuilder, OpenOptions},
+    fs::{self, DirBuilder},
     io::{self, IoSliceMut},
     num::NonZeroU64,
     os::{
         fd::AsRawFd,
-        unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+        unix::fs::{DirBuilderExt, FileExt},
     },
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -25,12 +26,15 @@ use std::{
 
 use baton_host::{Disk, File, Space};
 use rustix::{
-    fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs},
+    fs::{
+        Advice, AtFlags, FallocateFlags, Mode, OFlags, fadvise, fallocate, fstatvfs, mkdirat,
+        renameat, unlinkat,
+    },
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
 pub(crate) use self::patient::{Patience, Shortages};
-use self::{ballast::Ballast, tenure::Tenure};
+use self::{ballast::Ballast, root::Root, tenure::Tenure};
 
 /// How often, and for how long each time, a write-back lets syncs go first. They may never pause.
 const YIELDS_MAX: usize = 8;
@@ -38,7 +42,7 @@ const YIELD: Duration = Duration::from_micros(250);
 
 /// A data directory that no other process is using. Only its owner can read what is put there.
 pub struct DataDir {
-    root: PathBuf,
+    root: Arc<Root>,
     ballast: Ballast,
     reclaimable: AtomicU64,
     /// How many of its files are being synced.
@@ -51,13 +55,14 @@ impl DataDir {
     pub fn lock(root: &Path) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         create_dirs(&root)?;
+        let root = Arc::new(Root::at(&root)?);
         let (ballast, reclaimable, syncs) = Default::default();
         Ok(Self { _tenure: Tenure::take(&root)?, ballast, reclaimable, syncs, root })
     }
 
     /// Changes nothing, and fails if [`Self::lock`] would refuse the directory for its owner or mode.
     pub fn vet(root: &Path) -> io::Result<()> {
-        if root.exists() { tenure::check(root).map(drop) } else { Ok(()) }
+        if root.exists() { tenure::check(&Root::at(root)?).map(drop) } else { Ok(()) }
     }
 
     /// Whether the directory is missing, or has nothing that anybody stored.
@@ -74,16 +79,12 @@ fn holds_no_data(name: &OsStr) -> bool {
 
 impl Disk for DataDir {
     fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(create).mode(0o600);
-        Ok(Arc::new(DataFile {
-            file: options.open(self.root.join(path))?,
-            syncs: self.syncs.clone(),
-        }))
+        let flags = if create { OFlags::RDWR | OFlags::CREATE } else { OFlags::RDWR };
+        Ok(Arc::new(DataFile { file: self.root.open(path, flags)?, syncs: self.syncs.clone() }))
     }
 
     fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        match read_direct(&self.root.join(path), buffer, offset) {
+        match read_direct(&self.root, path, buffer, offset) {
             // This file system has no direct I/O.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 let file = self.open(path, false)?;
@@ -95,48 +96,58 @@ impl Disk for DataDir {
     }
 
     fn reconcile(&self, path: &str) -> io::Result<()> {
-        let path = self.root.join(path);
-        let file = OpenOptions::new().read(true).write(true).open(&path)?;
+        let file = self.root.open(path, OFlags::RDWR)?;
         file.sync_data().map_err(failed_sync)?;
-        if cfg!(sabotage = "page-cache") { Ok(()) } else { cache::discard(&file, &path) }
+        if cfg!(sabotage = "page-cache") { Ok(()) } else { cache::discard(&file, &self.root, path) }
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        match fs::remove_file(self.root.join(path)) {
-            Err(error) if error.kind() == io::ErrorKind::IsADirectory => {
-                fs::remove_dir(self.root.join(path))
-            }
+        Ok(match unlinkat(&self.root, path, AtFlags::empty()) {
+            Err(Errno::ISDIR) => unlinkat(&self.root, path, AtFlags::REMOVEDIR),
             result => result,
-        }
+        }?)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        Ok(renameat(&self.root, from, &self.root, to)?)
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
-        let path = self.root.join(path);
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        if path.is_empty() {
+            return Ok(());
+        }
+        let parent = path.rsplit_once('/').map_or("", |(parent, _)| parent);
+        self.create_dir(parent)?;
+        match self.root.open(path, OFlags::PATH | OFlags::DIRECTORY) {
+            Err(Errno::NOENT) => match mkdirat(&self.root, path, Mode::RWXU) {
+                // Another thread was first.
+                Err(Errno::EXIST) => {}
+                made => made?,
+            },
+            found => drop(found?),
+        }
         // Even a directory that was there may have been made by a run that died before its sync.
-        let parents = path.ancestors().skip(1);
-        parents.take_while(|parent| parent.starts_with(&self.root)).try_for_each(sync_dir)
+        self.sync_dir(parent)
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(self.root.join(dir))?;
-        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        let names = self.root.names_in(dir)?.into_iter();
+        let mut names = Vec::from_iter(names.map(|name| name.to_string_lossy().into_owned()));
         names.retain(|name| name != tenure::LOCK && name != ballast::BALLAST);
         names.sort();
         Ok(names)
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
-        sync_dir(&self.root.join(dir))
+        self.root.open(dir, OFlags::DIRECTORY)?.sync_all().map_err(failed_sync)
+    }
+
+    fn check_place(&self) -> io::Result<()> {
+        self.root.check_place()
     }
 
     fn space(&self) -> io::Result<Space> {
-        let stats = statvfs(&self.root)?;
+        let stats = fstatvfs(&self.root)?;
         Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
     }
 
@@ -163,9 +174,9 @@ impl Disk for DataDir {
 }
 
 /// Direct I/O neither uses nor disturbs the page cache, but takes only whole, aligned blocks.
-fn read_direct(path: &Path, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+fn read_direct(root: &Root, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     const ALIGN: usize = 4096;
-    let file = OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(path)?;
+    let file = root.open(path, OFlags::RDONLY | OFlags::DIRECT)?;
     let skip = (offset % ALIGN as u64) as usize;
     let (start, wanted) = (offset - skip as u64, skip + buffer.len());
     let mut memory = vec![0; wanted.next_multiple_of(ALIGN) + ALIGN];
@@ -186,11 +197,7 @@ fn create_dirs(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_dirs(parent)?;
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    sync_dir(parent)
-}
-
-fn sync_dir(path: &Path) -> io::Result<()> {
-    fs::File::open(path)?.sync_all().map_err(failed_sync)
+    fs::File::open(parent)?.sync_all().map_err(failed_sync)
 }
 
 /// Whatever the cause, the kernel may have dropped the bytes, and would report success next time.
@@ -333,6 +340,28 @@ mod tests {
         assert!(first.list("").unwrap().is_empty());
         drop(first);
         DataDir::lock(&dir.path().join("a/b")).unwrap();
+    }
+
+    #[test]
+    fn a_directory_that_takes_the_path_is_noticed_and_never_touched() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, moved) = (dir.path().join("data"), dir.path().join("moved"));
+        let disk = DataDir::lock(&path).unwrap();
+        disk.check_place().unwrap();
+        fs::rename(&path, &moved).unwrap();
+        disk.check_place().unwrap_err();
+        fs::create_dir(&path).unwrap();
+        disk.check_place().unwrap_err();
+
+        disk.create_dir("store/1").unwrap();
+        disk.open("store/1/a", true).unwrap().write_at(b"a", 0).unwrap();
+        disk.rename("store/1/a", "b").and_then(|()| disk.remove("store/1")).unwrap();
+        disk.reconcile("b").and_then(|()| disk.read_device("b", &mut [0], 0)).unwrap();
+        disk.restore_ballast(0);
+        assert_eq!(disk.list("").unwrap(), ["b", "store"]);
+        drop(disk);
+        assert_eq!(fs::read_dir(path).unwrap().count(), 0);
+        assert!(!moved.join(tenure::LOCK).exists());
     }
 
     #[test]

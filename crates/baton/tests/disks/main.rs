@@ -27,6 +27,23 @@ fn another_clusters_disk_is_left_untouched_and_holds_nobody_up() {
 }
 
 #[test]
+fn a_disk_that_is_mounted_after_its_node_has_started_is_untouched_and_does_not_count() {
+    Cluster::up().sh(r#"echo saved > mnt/1/frame
+        await() { timeout 60 sh -c "until $1; do sleep 0.2; done"; }
+        await 'baton status'
+        baton dev kill . 4
+        mv data/4 disk; mkdir -m 700 data/4; cp -a disk before
+        baton dev restart . 4
+        mount --bind disk data/4; trap 'umount -l data/4' EXIT
+        await 'grep -q "stopped storing.*no longer the directory" log/4.log'
+        await '! baton status'
+        diff -r before disk
+        baton dev restart . 4
+        baton fsck --wait 120
+        grep -q saved mnt/4/frame"#);
+}
+
+#[test]
 fn a_reload_refuses_another_data_directory() {
     let cluster = Cluster::up();
     let complaint = cluster.sh("sed -i 's|/data/|/dtaa/|' conf/4/node.toml

@@ -288,7 +288,10 @@ impl Agent {
         }
         let mut file = slot.take().ok_or_else(|| io::Error::other("an earlier write failed"))?;
         file.raise(self.host().level().get());
+        let disk = self.host().disk();
         let write = move || {
+            // A stamp says that the node would come back with this disk.
+            disk.check_place()?;
             file.upgrade(&identity)?;
             file.write(&identity).map(|()| (file, identity))
         };

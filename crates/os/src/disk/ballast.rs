@@ -6,10 +6,9 @@
 //! the disk would take it too while the node restarts.
 
 use std::{
-    fs::{File, OpenOptions},
+    fs::File,
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
-    path::Path,
+    os::unix::fs::MetadataExt,
     sync::{
         Mutex, PoisonError,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,7 +16,9 @@ use std::{
 };
 
 use baton_host::Space;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
+
+use super::Root;
 
 pub(super) const BALLAST: &str = ".ballast";
 /// It is as large as the metadata, all of which checkpoints may come to copy, within these limits.
@@ -39,7 +40,7 @@ pub(super) struct Ballast {
 
 impl Ballast {
     /// Takes what is missing, as far as there is free space.
-    pub(super) fn restore(&self, dir: &Path, space: Space, state_bytes: u64) -> io::Result<()> {
+    pub(super) fn restore(&self, dir: &Root, space: Space, state_bytes: u64) -> io::Result<()> {
         let state_bytes = self.state_bytes.fetch_max(state_bytes, Relaxed).max(state_bytes);
         let limit = SIZE_MAX.min(space.total / SHARE);
         let wanted = state_bytes.max(SIZE_MIN).min(limit);
@@ -60,7 +61,7 @@ impl Ballast {
     }
 
     /// Gives a little to the file system. False if there is none left.
-    pub(super) fn release(&self, dir: &Path) -> bool {
+    pub(super) fn release(&self, dir: &Root) -> bool {
         let release = |file: &File, held: u64| {
             Ok(held > 0 && file.set_len(held.saturating_sub(SLICE)).is_ok())
         };
@@ -69,7 +70,7 @@ impl Ballast {
 
     fn with_file<T>(
         &self,
-        dir: &Path,
+        dir: &Root,
         create: bool,
         act: impl FnOnce(&File, u64) -> io::Result<T>,
     ) -> io::Result<T> {
@@ -82,10 +83,9 @@ impl Ballast {
     }
 }
 
-fn open(dir: &Path, create: bool) -> io::Result<File> {
-    let mut options = OpenOptions::new();
-    options.write(true).create(create).mode(0o600).custom_flags(libc::O_NOFOLLOW);
-    let file = options.open(dir.join(BALLAST))?;
+fn open(dir: &Root, create: bool) -> io::Result<File> {
+    let create = if create { OFlags::CREATE } else { OFlags::empty() };
+    let file = dir.open(BALLAST, OFlags::WRONLY | OFlags::NOFOLLOW | create)?;
     let metadata = file.metadata()?;
     // A copy of the directory may have a hole in its place, which holds nothing.
     if metadata.blocks() * 512 < metadata.len() {
@@ -122,7 +122,13 @@ mod tests {
     fn the_ballast_grows_with_the_metadata_and_says_how_much_it_lacks() {
         let (dir, ballast) = (tempfile::tempdir().unwrap(), Ballast::default());
         let restore = |free, state_bytes| {
-            ballast.restore(dir.path(), Space { total: 1 << 40, free }, state_bytes).unwrap();
+            ballast
+                .restore(
+                    &Root::at(dir.path()).unwrap(),
+                    Space { total: 1 << 40, free },
+                    state_bytes,
+                )
+                .unwrap();
             (fs::metadata(dir.path().join(BALLAST)).unwrap().len() >> 20, ballast.missing() >> 20)
         };
         assert_eq!(restore(2 << 20, 0), (2, 30));
@@ -138,7 +144,7 @@ mod tests {
         file.set_len(4 << 20).unwrap();
         for wanted in [4 << 20, 1 << 20] {
             let space = Space { total: wanted * SHARE, free: wanted };
-            Ballast::default().restore(dir.path(), space, 0).unwrap();
+            Ballast::default().restore(&Root::at(dir.path()).unwrap(), space, 0).unwrap();
             let metadata = file.metadata().unwrap();
             assert!(metadata.len() == wanted && metadata.blocks() * 512 >= wanted);
         }

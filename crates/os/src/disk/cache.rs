@@ -9,13 +9,12 @@ use std::{
     io,
     ops::Range,
     os::{fd::AsRawFd, unix::fs::FileExt},
-    path::Path,
     ptr,
 };
 
 use rustix::fs::{Advice, fadvise};
 
-use super::read_direct;
+use super::{Root, read_direct};
 
 /// How much is compared at a time, in pages.
 const STEP_PAGES: usize = 256;
@@ -24,13 +23,13 @@ const STEP_PAGES: usize = 256;
 ///
 /// That is only advice, which the kernel ignores for a page that another program has mapped or is
 /// reading. So any that stay are compared with the device.
-pub fn discard(file: &File, path: &Path) -> io::Result<()> {
+pub fn discard(file: &File, root: &Root, path: &str) -> io::Result<()> {
     fadvise(file, 0, None, Advice::DontNeed)?;
     for range in cached(file)? {
         let len = (range.end - range.start) as usize;
         let (mut in_memory, mut on_device) = (vec![0; len], vec![0; len]);
         file.read_exact_at(&mut in_memory, range.start)?;
-        match read_direct(path, &mut on_device, range.start) {
+        match read_direct(root, path, &mut on_device, range.start) {
             // With no direct I/O there is no other way to the device, if there is a device at all.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
             outcome => outcome?,
@@ -39,7 +38,7 @@ pub fn discard(file: &File, path: &Path) -> io::Result<()> {
             return Err(io::Error::other(format!(
                 "the kernel has bytes of {} that never reached the disk, and another program keeps \
                  them in memory; end that program, and restart the node",
-                path.display()
+                root.path.join(path).display()
             )));
         }
     }

@@ -138,6 +138,10 @@ impl Disk for Patient<dyn Disk> {
         self.persist(|| self.inner.sync_dir(dir))
     }
 
+    fn check_place(&self) -> io::Result<()> {
+        self.persist(|| self.inner.check_place())
+    }
+
     fn space(&self) -> io::Result<Space> {
         self.persist(|| self.inner.space())
     }
