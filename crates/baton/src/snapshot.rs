@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_snapshot::{Reader, Removed};
+use baton_snapshot::{Listing, Reader};
 use baton_wire::{
     admin::Status,
     map::{ClusterMap, Snapshot},
@@ -75,7 +75,7 @@ pub struct Diff {
     /// End each path with a NUL, and escape nothing
     #[arg(long, short = '0')]
     null: bool,
-    /// List a directory that is gone without what was in it, as rsync needs
+    /// List what rsync needs: a directory that is gone without its contents, and all names of a file
     #[arg(long)]
     prune: bool,
 }
@@ -123,12 +123,16 @@ pub fn number_of(name: &str, map: &ClusterMap) -> Result<u64> {
 }
 
 fn diff(Diff { old, new, target, null, prune }: &Diff) -> Result<()> {
-    let removed = if *prune { Removed::Alone } else { Removed::WithContents };
-    let paths = target.run(async |admin| {
+    let listing = if *prune { Listing::ForMirror } else { Listing::Differences };
+    let mut paths = target.run(async |admin| {
         let reader = reader(&admin).await?;
         let [old, new] = [old, new].map(|name| number_of(name, &reader.map().get()));
-        reader.diff(old?, new?, removed).await.context("cannot read both snapshots")
+        reader.diff(old?, new?, listing).await.context("cannot read both snapshots")
     })?;
+    // rsync takes these for comments, even with `-0`.
+    for path in paths.iter_mut().filter(|path| *prune && matches!(path[..], [b'#' | b';', ..])) {
+        path.splice(..0, *b"./");
+    }
     if !null {
         paths.iter().for_each(|path| println!("{}", printable(path)));
         return Ok(());

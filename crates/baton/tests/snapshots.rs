@@ -4,7 +4,7 @@ mod common;
 
 use std::{ops::Deref, process::Command, time::Duration};
 
-use common::{Cluster, REFUSED, small::Small, within};
+use common::{Cluster, REFUSED, runbook::recipe, small::Small, within};
 
 /// Every kind of file, in `mnt/0/show`.
 const FILL: &str = "
@@ -183,22 +183,13 @@ fn a_restore_brings_back_every_kind_of_file_with_no_new_chunk_and_overwrites_not
         describe mnt/4/show | diff before -"#);
 }
 
-/// The commands of a section of the runbook, but for the first, which sets the variables.
-fn runbook_steps(heading: &str) -> String {
-    let (_, section) = include_str!("../../../docs/runbook.md").split_once(heading).unwrap();
-    let lines = section.lines().take_while(|line| !line.starts_with('#'));
-    Vec::from_iter(lines.filter_map(|line| line.strip_prefix("    ")).skip(1)).join("\n")
-}
-
 #[test]
 fn the_runbooks_nightly_backup_restores_into_an_empty_cluster() {
     let cluster = Cluster::up();
     let studio = Studio(&cluster);
     let back_up = |night| {
-        let steps = runbook_steps("## Backing up\n");
-        studio.sh(&format!(
-            "NEW=backup-{night} THEN=$PWD/then BACKUP=$PWD/copy LAST=$PWD/last\n{steps}"
-        ))
+        let values = format!("NEW=backup-{night} THEN=$PWD/then BACKUP=$PWD/copy LAST=$PWD/last");
+        studio.sh(&recipe("Backing up", &values))
     };
     studio.sh(FILL);
     back_up(1);
@@ -217,7 +208,8 @@ fn the_runbooks_nightly_backup_restores_into_an_empty_cluster() {
     let before = studio.sh(look);
     cluster.dev("down", &[]);
 
-    let (empty, steps) = (Cluster::up(), runbook_steps("### Restoring the backup\n"));
-    empty.sh(&format!("BACKUP={}/copy TREE=mnt/0\n{steps}", cluster.dir().display()));
+    let (empty, values) =
+        (Cluster::up(), format!("BACKUP={}/copy TREE=mnt/0", cluster.dir().display()));
+    empty.sh(&recipe("Restoring the backup", &values));
     assert_eq!(Studio(&empty).sh(look), before);
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_snapshot::{Frozen, NotRestored, Reader, Removed};
+use baton_snapshot::{Frozen, Listing, NotRestored, Reader};
 use baton_wire::{
     Errno,
     fs::{Attr, Kind},
@@ -103,7 +103,7 @@ async fn compare(cluster: &Cluster, old: u64, new: u64) {
     let diff = cluster
         .snapshots()
         .await
-        .diff(old, new, Removed::WithContents)
+        .diff(old, new, Listing::Differences)
         .await
         .ok()
         .map(|paths| (old, paths));

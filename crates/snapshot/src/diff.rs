@@ -15,21 +15,22 @@ use bytes::Bytes;
 
 use crate::{Frozen, Reader, walk::walk};
 
-/// What a diff lists of a directory that is gone, or is no longer a directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Removed {
-    WithContents,
-    Alone,
+pub enum Listing {
+    Differences,
+    /// What a tool needs to bring a copy up to date. A directory that is gone, or is no longer one, is
+    /// listed without its contents. A file is listed under all its names or none, or they would be split.
+    ForMirror,
 }
 
 struct Diff<'a> {
     reader: &'a Reader,
     snapshots: [u64; 2],
-    removed: Removed,
+    listing: Listing,
     changed: Set<Ino>,
     /// The directories that lead to a changed inode in the later snapshot.
     ways: RefCell<Set<Ino>>,
-    /// How many names each changed file has in the later snapshot.
+    /// The files to list under every name, with how many each has in the later snapshot.
     links: RefCell<Map<Ino, u32>>,
 }
 
@@ -43,11 +44,11 @@ impl Reader {
         &self,
         one: u64,
         other: u64,
-        removed: Removed,
+        listing: Listing,
     ) -> Result<Vec<Vec<u8>>, Errno> {
         let snapshots = [one.min(other), one.max(other)];
         let (changed, (ways, links)) = (self.changed(snapshots).await?, Default::default());
-        let diff = Diff { reader: self, snapshots, removed, changed, ways, links };
+        let diff = Diff { reader: self, snapshots, listing, changed, ways, links };
         walk(diff.changed.iter().copied().collect(), async |ino| diff.mark_way_to(ino).await)
             .await?;
         // An inode remembers only one of its names.
@@ -89,20 +90,23 @@ impl Diff<'_> {
         Ok(Vec::from_iter(past.last_named_in.filter(|dir| self.ways.borrow_mut().insert(*dir))))
     }
 
-    /// Enters an unchanged directory only if `leads_on`. Also says whether it met every name of every changed file.
+    /// Enters an unchanged directory only if `leads_on`. Also says whether it listed every name in `links`.
     async fn compare(&self, leads_on: impl Fn(Ino) -> bool) -> Result<(Vec<Vec<u8>>, bool), Errno> {
-        let (paths, unmet) = (RefCell::new(Vec::new()), self.links.clone());
+        let (paths, met) = (RefCell::new(Vec::new()), RefCell::<Map<Ino, u32>>::default());
         let visit = async |(path, [old, new]): Pair| {
-            if let Some(new) = new {
-                unmet.borrow_mut().entry(new.ino).and_modify(|it| *it = it.saturating_sub(1));
+            let linked = new.filter(|it| self.links.borrow().contains_key(&it.ino));
+            if let Some(file) = linked {
+                *met.borrow_mut().entry(file.ino).or_default() += 1;
             }
-            let differs = old != new || new.is_some_and(|it| self.changed.contains(&it.ino));
+            let differs = old != new
+                || linked.is_some()
+                || new.is_some_and(|it| self.changed.contains(&it.ino));
             if differs {
                 paths.borrow_mut().push(if path.is_empty() { b".".into() } else { path.clone() });
             }
             let goes_below = match new.filter(|it| it.kind == Kind::Dir) {
                 Some(dir) => differs || leads_on(dir.ino),
-                None => self.removed == Removed::WithContents,
+                None => self.listing == Listing::Differences,
             };
             match goes_below {
                 true => self.pair_children(&path, [old, new]).await,
@@ -111,7 +115,7 @@ impl Diff<'_> {
         };
         let root = Some(Entry { ino: Ino::ROOT, kind: Kind::Dir });
         walk(vec![(Vec::new(), [root; 2])], visit).await?;
-        Ok((paths.into_inner(), unmet.into_inner().values().all(|left| *left == 0)))
+        Ok((paths.into_inner(), met.into_inner() == *self.links.borrow()))
     }
 
     async fn pair_children(
@@ -122,10 +126,18 @@ impl Diff<'_> {
         let mut pairs = BTreeMap::<Vec<u8>, [_; 2]>::new();
         for (side, (entry, snapshot)) in entries.into_iter().zip(self.snapshots).enumerate() {
             let Some(Entry { ino, kind: Kind::Dir }) = entry else { continue };
-            for child in self.reader.children(Frozen { snapshot, ino }).await? {
+            let dir = Frozen { snapshot, ino };
+            for child in self.reader.children(dir).await? {
                 let slash: &[u8] = if path.is_empty() { b"" } else { b"/" };
-                pairs.entry([path, slash, &child.name.0].concat()).or_default()[side] =
-                    Some(child.entry);
+                let pair = pairs.entry([path, slash, &child.name.0].concat()).or_default();
+                pair[side] = Some(child.entry);
+                let is_new_name = pair[0] != pair[side] && child.entry.kind != Kind::Dir;
+                if is_new_name
+                    && self.listing == Listing::ForMirror
+                    && let names @ 2.. = self.reader.attr_of(dir, &child).await?.nlink
+                {
+                    self.links.borrow_mut().insert(child.entry.ino, names);
+                }
             }
         }
         Ok(pairs.into_iter().collect())

@@ -19,7 +19,7 @@ use baton_wire::{
     shard::Refusal,
     snapshot::{Child, Part, Past, ReadPast},
 };
-pub use diff::Removed;
+pub use diff::Listing;
 pub use restore::{NotRestored, Restored};
 pub use take::NotTaken;
 

@@ -6,6 +6,7 @@ pub mod cgroup;
 pub mod gate;
 pub mod jam;
 pub mod load;
+pub mod runbook;
 pub mod signals;
 pub mod small;
 

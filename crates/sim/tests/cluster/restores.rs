@@ -1,7 +1,7 @@
 //! Restores and diffs, one race or fault at a time.
 
 use baton_sim::name;
-use baton_snapshot::{NotRestored, Removed};
+use baton_snapshot::{Listing, NotRestored};
 use baton_wire::{
     Call, Errno,
     fs::Kind,
@@ -24,7 +24,7 @@ impl Stage {
     }
 
     async fn diff(&self, old: u64, new: u64) -> Vec<String> {
-        let paths = self.snapshots().await.diff(old, new, Removed::WithContents).await.unwrap();
+        let paths = self.snapshots().await.diff(old, new, Listing::Differences).await.unwrap();
         paths.into_iter().map(|path| String::from_utf8(path).unwrap()).collect()
     }
 }

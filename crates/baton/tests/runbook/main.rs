@@ -1,0 +1,7 @@
+//! The runbook's recipes, taken from that file and run on real clusters.
+
+mod backup;
+#[path = "../common/mod.rs"]
+mod common;
+mod model;
+mod studio;
