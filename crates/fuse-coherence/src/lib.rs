@@ -193,7 +193,7 @@ impl Caches {
         self.clock.get()
     }
 
-    pub fn tidy(&self) {
+    pub fn tidy(self: &Rc<Self>) {
         self.look_at_quiet_callers();
         self.forget_unused_tails();
         self.suspends.stretch();

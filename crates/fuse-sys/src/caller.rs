@@ -4,7 +4,11 @@
 //! each directory of a path, though the check needs far less. `/proc` tells them apart, but only
 //! to root, and not always. So each answer here is a sure yes or a "cannot tell", which costs speed.
 
-use std::{fs::File, io::Read, sync::LazyLock};
+use std::{
+    fs::File,
+    io::{self, Read},
+    sync::LazyLock,
+};
 
 use baton_fuse_proto::request::{Request, UNKNOWN_THREAD};
 use baton_wire::fs::Attr;
@@ -62,8 +66,14 @@ pub enum State {
 
 /// `None` if we cannot see the thread.
 pub fn state(thread: u32) -> Option<State> {
+    try_state(thread).ok()
+}
+
+pub(crate) fn try_state(thread: u32) -> io::Result<State> {
     // It may have gone on to an `execve`, which `stat` can wait for. A name's newlines are escaped.
-    Some(match read(thread, "status")?.split_once("\nState:\t")?.1.chars().next()? {
+    let status = try_read(thread, "status")?;
+    let letter = status.split_once("\nState:\t").and_then(|(_, rest)| rest.chars().next());
+    Ok(match letter.ok_or(io::ErrorKind::InvalidData)? {
         'R' => State::Runnable,
         'D' => State::HeldUp,
         _ => State::Idle,
@@ -201,13 +211,16 @@ pub fn is_named(thread: u32, name: &str) -> bool {
 }
 
 pub(crate) fn read(thread: u32, file: &str) -> Option<String> {
+    try_read(thread, file).ok()
+}
+
+pub(crate) fn try_read(thread: u32, file: &str) -> io::Result<String> {
     if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
-        return None;
+        return Err(io::ErrorKind::PermissionDenied.into());
     }
     let mut head = [0; HEAD_LEN];
-    let len =
-        File::open(format!("/proc/{thread}/task/{thread}/{file}")).ok()?.read(&mut head).ok()?;
-    Some(String::from_utf8_lossy(&head[..len]).into_owned())
+    let len = File::open(format!("/proc/{thread}/task/{thread}/{file}"))?.read(&mut head)?;
+    Ok(String::from_utf8_lossy(&head[..len]).into_owned())
 }
 
 pub fn is_from_process(request: &Request, process: u32) -> bool {

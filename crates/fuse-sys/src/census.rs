@@ -22,18 +22,23 @@ const READS: [&str; 3] = [" fuse_file_read_iter+", " filemap_read+", " filemap_s
 /// Where a read can sleep with pages in hand, before it has looked at the size.
 const WAITS_FOR_PAGES: [&str; 4] =
     [" filemap_get_pages", " folio_wait_bit", " fuse_read_folio+", " page_cache_"];
+/// Where a read has no such pages: it is copying them, or it goes past the cache.
+const SETTLED: [&str; 4] =
+    [" copy_page_to_iter", " _copy_to_iter", " fuse_direct_", " filemap_write_and_wait"];
 /// A thread that has been on a CPU at this many looks is put off it for the next.
 const LOOKS_BEFORE_VISIT: u32 = 30;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sight {
-    /// Any read that it was in at the first look has settled on its length. Or we cannot see the thread.
+    /// Any read that it was in at the first look has settled on its length. Or the thread is hidden from us.
     Cleared,
     /// It may be in such a read, of any file, and needs only a CPU.
     Awake,
     /// It is waiting for a page of the file.
     Asleep,
+    /// The look has failed, perhaps for lack of descriptors.
+    Unknown,
 }
 
 #[derive(Clone, Copy)]
@@ -47,13 +52,13 @@ pub struct Suspect {
 /// Only a thread that waits for a request of its own can be in a read and seem idle.
 pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
     let mut threads = Vec::new();
-    if stack::is_visible() {
+    if unless_beyond_sight(caller::try_read(std::process::id(), "stack"))?.is_some() {
         for process in processes::all()? {
             let listed = processes::numbers_in(&format!("/proc/{process}/task"));
             threads.extend(processes::unless_gone(listed)?.unwrap_or_default());
         }
     }
-    threads.retain(|it| with_idle || caller::state(*it).is_some_and(|state| state != State::Idle));
+    threads.retain(|it| with_idle || caller::state(*it) != Some(State::Idle));
     Ok(threads.into_iter().map(Suspect::new).collect())
 }
 
@@ -73,28 +78,40 @@ impl Suspect {
     }
 
     pub fn look(&mut self, file: FileId) -> Sight {
-        self.try_look(file).unwrap_or(Sight::Cleared)
+        unless_beyond_sight(self.try_look(file))
+            .map_or(Sight::Unknown, |sight| sight.unwrap_or(Sight::Cleared))
     }
 
-    fn try_look(&mut self, file: FileId) -> Option<Sight> {
+    fn try_look(&mut self, file: FileId) -> io::Result<Sight> {
         let thread = self.thread;
         let _visit = (self.looks_on_cpu >= LOOKS_BEFORE_VISIT).then(|| Visit::to_cpu_of(thread));
         // A thread on a CPU shows no stack. One that begins to run shows a part, and not the same part twice.
-        let (stack, state) = (caller::read(thread, "stack")?, caller::state(thread)?);
+        let (stack, state) = (caller::try_read(thread, "stack")?, caller::try_state(thread)?);
         let is_in = |functions: &[&str]| functions.iter().any(|it| stack.contains(it));
-        if stack.is_empty() && state == State::Idle && has_exited(thread) {
-            return None;
-        } else if stack.is_empty() || caller::read(thread, "stack")? != stack {
+        if stack.is_empty() && matches!(stack::state(thread), Some('Z' | 'X')) {
+            return Ok(Sight::Cleared);
+        } else if stack.is_empty() || caller::try_read(thread, "stack")? != stack {
             self.looks_on_cpu += 1;
-        } else if !is_in(&READS) {
-            return None;
+        } else if !is_in(&READS) || is_in(&SETTLED) {
+            return Ok(Sight::Cleared);
         } else if state != State::Runnable {
-            return (is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, file))
-                .then_some(Sight::Asleep);
+            let may_have_pages = is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, file);
+            return Ok(if may_have_pages { Sight::Asleep } else { Sight::Cleared });
         }
-        let (reads, (_, ticks)) = (caller::finished_reads(thread), caller::progress(thread)?);
+        let Some((_, ticks)) = caller::progress(thread) else { return Ok(Sight::Unknown) };
+        let reads = caller::finished_reads(thread);
         let (reads_at_first, ticks_at_first) = *self.counts.get_or_insert((reads, ticks));
-        (reads == reads_at_first && ticks < ticks_at_first + TICKS_OUTSIDE).then_some(Sight::Awake)
+        let has_returned = reads.zip(reads_at_first).is_some_and(|(now, first)| now != first)
+            || ticks >= ticks_at_first + TICKS_OUTSIDE;
+        Ok(if has_returned { Sight::Cleared } else { Sight::Awake })
+    }
+}
+
+/// `None` if the thread has ended or is hidden, so that no later look could do better.
+fn unless_beyond_sight<T>(look: io::Result<T>) -> io::Result<Option<T>> {
+    match look {
+        Err(error) if processes::is_refusal(&error) => Ok(None),
+        look => processes::unless_gone(look),
     }
 }
 
@@ -116,10 +133,6 @@ impl Drop for Visit {
     fn drop(&mut self) {
         let _stays_where_it_is = sched_setaffinity(None, &self.0);
     }
-}
-
-fn has_exited(thread: u32) -> bool {
-    stack::state(thread).is_none_or(|state| matches!(state, 'Z' | 'X'))
 }
 
 /// False if the sleeping thread's call surely reads another file, or the same through another mount.

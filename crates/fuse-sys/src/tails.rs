@@ -4,9 +4,12 @@
 //! The kernel drops pages without telling us, so an eBPF program lists each tail as it goes. Nobody can
 //! take a page that has gone, so one that has no references later has none for good.
 
-use std::io;
+mod search;
+
+use std::{io, sync::Arc};
 
 use baton_wire::Ino;
+pub use search::StackSearch;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::bpf::{Assembler, Btf, Helper, Map, MapKind, Program, Register::*, Test::*};
@@ -36,6 +39,7 @@ pub struct Tails {
     /// How many have found no room there.
     missed: Map<u32, u64>,
     look: Program,
+    pub search: Arc<StackSearch>,
     _link: std::os::fd::OwnedFd,
 }
 
@@ -47,7 +51,8 @@ impl Tails {
         let missed = Map::create(MapKind::Array, 1)?;
         let _link = on_drop(&btf, device as i32, &queue, &missed)?
             .attach(c"mm_filemap_delete_from_page_cache")?;
-        Ok(Self { queue, missed, look: look(&btf)?, _link })
+        let search = Arc::new(StackSearch::load(&btf)?);
+        Ok(Self { queue, missed, look: look(&btf)?, search, _link })
     }
 
     /// Those that have gone since the last call.

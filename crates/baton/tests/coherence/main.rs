@@ -7,6 +7,7 @@ mod absences;
 mod aliases;
 mod attributes;
 mod busy;
+mod bystanders;
 #[path = "../common/mod.rs"]
 mod common;
 mod creates;

@@ -213,7 +213,9 @@ impl Caches {
 
     pub async fn drain_reads(&self, ino: Ino) {
         if self.has_unseen_users(ino) {
-            self.take_census(ino, Sleepers::Unheld).await;
+            // This decides no answer, so it need not outlast a stranger that gets no CPU.
+            let census = self.take_census(ino, None, Sleepers::Ignored);
+            let _ = self.host.timeout(STEP_LIMIT, census).await;
             self.clear_unseen_users(ino);
         }
         let count = || self.with_inode(ino, |inode| inode.page_reads);
@@ -221,7 +223,7 @@ impl Caches {
         let suspects = Vec::from_iter(readers.into_iter().flatten().map(Suspect::new));
         for _ in 0..DRAIN_TRIES {
             let (was_calm, before) = (self.last_held_read(ino).is_none(), count());
-            self.follow_suspects(ino, suspects.clone(), Sleepers::Unheld, false).await;
+            self.follow_readers(ino, suspects.clone()).await;
             self.door.pass_queue().await;
             if was_calm && count() == before {
                 return;

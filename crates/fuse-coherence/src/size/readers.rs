@@ -6,14 +6,15 @@
 //! So **between a purge and a rise, each [`Tail`] must have been let go of.** Its count of references nearly
 //! always shows that at once. But a pipe or a socket can keep a page for good, having settled on its length
 //! long ago. So a [`census`] of threads runs meanwhile, and the wait also ends once that has cleared them all.
+//! It clears at once each thread whose stack has none of the tails, whatever that thread is stuck in.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use baton_fuse_sys::{
     caller::{self, State},
     census::{self, Sight, Suspect},
     processes::FileId,
-    tails::{self, Tail, Tails},
+    tails::{self, StackSearch, Tail, Tails},
 };
 use baton_host::{Map, race};
 use baton_wire::{Errno, Ino};
@@ -22,6 +23,7 @@ use futures::future::join_all;
 use crate::{Caches, Tick};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+const WARN_AFTER: Duration = Duration::from_secs(4);
 const DRAIN_PATIENCE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -30,6 +32,7 @@ pub(crate) struct Readers {
     /// Without it, every rise takes a census.
     tails: Option<Tails>,
     missed: u64,
+    is_lifting_doubts: bool,
     /// The tails that may be in use, and when we learnt of each. `None` stands for any that went unlisted.
     lent: Map<Ino, Vec<(Option<Tail>, Tick)>>,
 }
@@ -37,14 +40,25 @@ pub(crate) struct Readers {
 /// Which of the threads that are waiting for a page of the file a census waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Sleepers {
-    /// Those that need nothing from us. The others are behind a read that may be waiting for the caller.
-    Unheld,
-    /// Also those behind a read that begins beyond this, the kernel's size. A reader takes its pages upwards,
+    /// None, since their read may be waiting for the caller.
+    Ignored,
+    /// Those behind a read that begins beyond this, the kernel's size. A reader takes its pages upwards,
     /// so only they can have a tail. That takes a read which began before a truncation. If it is waiting for a
     /// node that waits for this rise, it ends in an error or a seizure.
     Beyond(u64),
     /// None: any of them fails the census.
     Refused,
+}
+
+/// The tails that a census is about, and the means to find them.
+type Sought = (Arc<StackSearch>, Arc<[Tail]>);
+
+struct Inquiry {
+    ino: Ino,
+    sought: Option<Sought>,
+    sleepers: Sleepers,
+    /// Whether a thread that seems idle may be waiting for a held read.
+    with_idle: bool,
 }
 
 impl Caches {
@@ -58,9 +72,9 @@ impl Caches {
         self.host.spawn(async move {
             match (watched.await, caches.upgrade()) {
                 (Some(Ok(tails)), Some(caches)) => {
-                    let readers = &mut *caches.readers.borrow_mut();
-                    readers.tails = Some(tails);
-                    caches.doubt_all_tails(&mut readers.lent);
+                    caches.readers.borrow_mut().tails = Some(tails);
+                    caches.doubt_all_tails(&mut caches.readers.borrow_mut().lent);
+                    caches.lift_doubts().await;
                 }
                 (Some(Err(error)), _) => {
                     tracing::info!(%error, "no eBPF, so files will be slow to grow while they are read");
@@ -76,7 +90,7 @@ impl Caches {
             return;
         }
         Box::pin(self.outwait_tails(ino, async {
-            self.door.peek(ino).await.map_or(Sleepers::Unheld, |seen| Sleepers::Beyond(seen.size))
+            self.door.peek(ino).await.map_or(Sleepers::Ignored, |seen| Sleepers::Beyond(seen.size))
         }))
         .await;
     }
@@ -92,7 +106,7 @@ impl Caches {
             match self.door.peek(ino).await {
                 Some(seen) if seen.size <= offset => Sleepers::Refused,
                 Some(seen) => Sleepers::Beyond(seen.size),
-                None => Sleepers::Unheld,
+                None => Sleepers::Ignored,
             }
         };
         if self.may_rise_over_tail(ino, end) && !self.outwait_tails(ino, sleepers).await {
@@ -103,8 +117,9 @@ impl Caches {
     }
 
     /// Call it regularly.
-    pub(crate) fn forget_unused_tails(&self) {
+    pub(crate) fn forget_unused_tails(self: &Rc<Self>) {
         self.list_tails();
+        self.host.spawn(self.clone().lift_doubts());
         let files = Vec::from_iter(self.readers.borrow().lent.keys().copied());
         for ino in files {
             if !self.is_paged(ino) || !self.has_lent_tail(ino, self.now()) {
@@ -113,7 +128,36 @@ impl Caches {
         }
     }
 
-    pub(crate) fn may_rise_over_tail(&self, ino: Ino, size: u64) -> bool {
+    /// No stack can be searched for a tail that went unlisted, so a census for it waits for strangers too. Only
+    /// reads that were under way then can have it, and this sees them out before any rise has to.
+    async fn lift_doubts(self: Rc<Self>) {
+        let is_doubted =
+            |lent: &[(Option<Tail>, Tick)]| lent.iter().any(|(tail, _)| tail.is_none());
+        let mut files = Vec::from_iter(
+            self.readers.borrow().lent.iter().filter(|it| is_doubted(it.1)).map(|it| *it.0),
+        );
+        if files.is_empty()
+            || std::mem::replace(&mut self.readers.borrow_mut().is_lifting_doubts, true)
+        {
+            return;
+        }
+        let began = self.tick();
+        self.door.pass_queue().await;
+        // A sleeper can have a tail only while a read of that file is held.
+        files.retain(|ino| self.last_held_read(*ino).is_none());
+        if let Some(&any) = files.first() {
+            self.take_census(any, None, Sleepers::Ignored).await;
+        }
+        let readers = &mut *self.readers.borrow_mut();
+        readers.is_lifting_doubts = false;
+        for ino in files {
+            if let Some(lent) = readers.lent.get_mut(&ino) {
+                lent.retain(|(tail, listed)| tail.is_some() || *listed > began);
+            }
+        }
+    }
+
+    pub fn may_rise_over_tail(&self, ino: Ino, size: u64) -> bool {
         if self.with_inode(ino, |it| it.is_paged && it.least_size() < size) != Some(true) {
             return false;
         }
@@ -136,7 +180,12 @@ impl Caches {
             if self.has_lent_tail(ino, began) {
                 self.drain_batches().await;
             }
-            !self.has_lent_tail(ino, began) || self.take_census(ino, sleepers.await).await
+            if !self.has_lent_tail(ino, began) {
+                return true;
+            }
+            // Any read behind which a sleeper has a tail is now held.
+            self.door.pass_queue().await;
+            self.take_census(ino, self.tails_to_seek(ino), sleepers.await).await
         };
         let is_safe = race(let_go, cleared).await.into_inner();
         if is_safe && let Some(lent) = self.readers.borrow_mut().lent.get_mut(&ino) {
@@ -157,10 +206,21 @@ impl Caches {
     }
 
     /// Ends once every cached read that is under way has settled on its length, but for sleepers.
-    pub(crate) async fn take_census(&self, ino: Ino, sleepers: Sleepers) -> bool {
+    pub(crate) async fn take_census(
+        &self,
+        ino: Ino,
+        sought: Option<Sought>,
+        sleepers: Sleepers,
+    ) -> bool {
         let with_idle = sleepers == Sleepers::Refused || self.is_read_beyond(ino, sleepers);
         let suspects = self.suspects(with_idle).await;
-        self.follow_suspects(ino, suspects, sleepers, with_idle).await
+        self.follow_suspects(&Inquiry { ino, sought, sleepers, with_idle }, suspects).await
+    }
+
+    /// The same for the reads of these threads alone.
+    pub(crate) async fn follow_readers(&self, ino: Ino, readers: Vec<Suspect>) {
+        let inquiry = Inquiry { ino, sought: None, sleepers: Sleepers::Ignored, with_idle: false };
+        self.follow_suspects(&inquiry, readers).await;
     }
 
     pub(crate) async fn suspects(&self, with_idle: bool) -> Vec<Suspect> {
@@ -173,24 +233,26 @@ impl Caches {
         }
     }
 
-    /// The same for the reads of these threads alone.
-    pub(crate) async fn follow_suspects(
-        &self,
-        ino: Ino,
-        suspects: Vec<Suspect>,
-        sleepers: Sleepers,
-        with_idle: bool,
-    ) -> bool {
+    async fn follow_suspects(&self, inquiry: &Inquiry, suspects: Vec<Suspect>) -> bool {
+        let &Inquiry { ino, sleepers, .. } = inquiry;
         let has_failed = &Cell::new(false);
         let follow = async |mut suspect: Suspect| {
+            let mut overdue = Some(self.host.now() + WARN_AFTER);
             while !has_failed.get() {
-                let may_be_held =
-                    || self.last_held_read(ino).is_some() && !self.is_read_beyond(ino, sleepers);
-                match self.look_at(&mut suspect, ino, with_idle).await {
+                // If that read is answered during the look, its sleeper is awake with the tail.
+                let was_read_beyond = self.is_read_beyond(ino, sleepers);
+                match self.look_at(inquiry, &mut suspect).await {
                     Sight::Cleared => return,
                     Sight::Asleep if sleepers == Sleepers::Refused => has_failed.set(true),
-                    Sight::Asleep if may_be_held() => return,
-                    Sight::Asleep | Sight::Awake => self.host.sleep(LOOK_EVERY).await,
+                    Sight::Asleep if !was_read_beyond && !self.is_read_beyond(ino, sleepers) => {
+                        return;
+                    }
+                    Sight::Asleep | Sight::Awake | Sight::Unknown => {
+                        self.host.sleep(LOOK_EVERY).await
+                    }
+                }
+                if overdue.take_if(|time| *time < self.host.now()).is_some() {
+                    tracing::warn!(%ino, suspect.thread, "the file cannot grow until that thread has gone on with its read");
                 }
             }
         };
@@ -198,10 +260,14 @@ impl Caches {
         !has_failed.get()
     }
 
-    async fn look_at(&self, suspect: &mut Suspect, ino: Ino, with_idle: bool) -> Sight {
-        let (mut copy, thread) = (*suspect, suspect.thread);
+    async fn look_at(&self, inquiry: &Inquiry, suspect: &mut Suspect) -> Sight {
+        let &Inquiry { ino, with_idle, .. } = inquiry;
+        let (mut copy, thread, sought) = (*suspect, suspect.thread, inquiry.sought.clone());
         let file = FileId { connection: self.watch.borrow().connection(), ino };
-        let look = self.survey_threads.run(move |_| (copy.look(file), copy));
+        let look = self.survey_threads.run(move |_| match sought {
+            Some((search, tails)) if search.lacks(thread, &tails) => (Sight::Cleared, copy),
+            _ => (copy.look(file), copy),
+        });
         // The look may be behind the thread's `execve`, and that be waiting for us.
         let has_gone_idle = async {
             loop {
@@ -217,6 +283,14 @@ impl Caches {
         };
         *suspect = seen;
         sight
+    }
+
+    /// `None` if a tail may have gone unlisted.
+    fn tails_to_seek(&self, ino: Ino) -> Option<Sought> {
+        let Readers { tails, lent, .. } = &*self.readers.borrow();
+        let listed: Option<_> =
+            lent.get(&ino).into_iter().flatten().map(|(tail, _)| *tail).collect();
+        Some((tails.as_ref()?.search.clone(), listed?))
     }
 
     fn is_read_beyond(&self, ino: Ino, sleepers: Sleepers) -> bool {

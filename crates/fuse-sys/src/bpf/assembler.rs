@@ -151,7 +151,7 @@ impl Assembler {
         self
     }
 
-    pub fn exit(&mut self, value: i32) -> &mut Self {
+    pub fn exit(&mut self, value: impl Into<Operand>) -> &mut Self {
         self.set(R0, value).step(0x95, R0, 0, 0, 0)
     }
 

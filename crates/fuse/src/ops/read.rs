@@ -44,7 +44,11 @@ impl Filesystem {
         // That, and a short read into the page cache, must land before anything else happens here.
         let may_lag = if is_paged { len == args.size as usize } else { !may_fill_mapping };
         let is_busy = self.page_reads.count() >= MANY_READS;
-        if may_lag && len >= if is_busy { COPIED_APART_WHEN_BUSY } else { COPIED_APART } {
+        let is_large = len >= if is_busy { COPIED_APART_WHEN_BUSY } else { COPIED_APART };
+        // The read is no longer held, so nobody would wait for a sleeper that has a tail behind it.
+        let may_follow_tail =
+            || is_paged && self.caches.may_rise_over_tail(request.ino, args.offset + 1);
+        if may_lag && is_large && !may_follow_tail() {
             let unique = request.unique;
             self.copiers.run(move |device| device.reply_in_parts(unique, &parts)).await;
         } else {
