@@ -20,8 +20,14 @@ pub trait Kernel {
     /// stay until [`Self::refresh`].
     fn forget(&self, tokens: Vec<Token>) -> LocalBoxFuture<'static, ()>;
 
-    /// Forgets everything that is cached under one shard's tokens, or under any, and the pages too.
+    /// Forgets everything that is cached under one shard's tokens, or under any, and the pages that this mount
+    /// does not own.
     fn forget_all(&self, shard: Option<ShardId>) -> LocalBoxFuture<'static, ()>;
+
+    /// Writes back and drops those that it does own.
+    fn yield_all(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
 
     /// This mount's own change or commit has replaced the inode's attributes. No recall follows.
     fn changed(&self, _ino: Ino) {}

@@ -258,6 +258,8 @@ impl Client {
             }
         }
         pending.abandon();
+        // It may have been made, and not even the pages that we own would show that.
+        submit.change.rewrites().inspect(|ino| self.0.kernel.dropped_writes(*ino));
         Err(Abandoned)
     }
 

@@ -93,6 +93,7 @@ impl Client {
         };
         self.0.kernel.window_moved(window_end);
         self.void_tokens(None);
+        self.delay_acknowledgement(self.0.kernel.yield_all());
         self.purged().await;
     }
 
@@ -442,6 +443,7 @@ impl Client {
         let robbed = self.0.files.borrow_mut().fence(was_saved);
         robbed.into_iter().for_each(|ino| self.0.kernel.dropped_writes(ino));
         self.void_tokens(None);
+        self.delay_acknowledgement(self.0.kernel.yield_all());
         self.0.session_changed.notify();
         self.0.renew_now.notify();
     }

@@ -120,9 +120,10 @@ impl Caches {
     }
 
     /// Starts dropping the pages that can be reached: nobody may be keeping them up to date.
-    pub fn purge_open_files(self: &Rc<Self>, concerns: impl Fn(Ino) -> bool) -> Vec<Ino> {
-        let open =
-            |(ino, inode): (&Ino, &Inode)| (inode.readers > 0 && concerns(*ino)).then_some(*ino);
+    pub fn purge_open_files(self: &Rc<Self>, concerns: impl Fn(Ino, &Inode) -> bool) -> Vec<Ino> {
+        let open = |(ino, inode): (&Ino, &Inode)| {
+            (inode.readers > 0 && concerns(*ino, inode)).then_some(*ino)
+        };
         let inos: Vec<_> = self.inodes.borrow().iter().filter_map(open).collect();
         inos.iter().for_each(|ino| self.start_purge(*ino));
         inos
@@ -131,7 +132,7 @@ impl Caches {
     /// Mapped pages would stay readable after the unmount, and `sendfile` would go on reporting the last
     /// end that it knew. True if neither is left.
     pub async fn purge_last_pages(self: &Rc<Self>) -> bool {
-        let purges = self.purge_open_files(|_| true).into_iter().map(async |ino| {
+        let purges = self.purge_open_files(|_, _| true).into_iter().map(async |ino| {
             self.purged(ino).await;
             self.page_threads.run(move |device| device.poison(ino)).await;
         });

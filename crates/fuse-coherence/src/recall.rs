@@ -81,7 +81,8 @@ impl Caches {
             .collect();
         self.doubt_open_files(concerns);
         // A closed file's pages can wait for its next open, and are kept if it is unchanged.
-        let open = self.purge_open_files(concerns);
+        // Owned pages rest on the log and not on a token, and direct I/O may be filling them.
+        let open = self.purge_open_files(|ino, inode| concerns(ino) && !inode.owns_pages());
         let taken_back = self.clone().take_back(inos, batches);
         async move {
             taken_back.await;

@@ -245,7 +245,7 @@ impl Makings {
         caches.take_over(handover.caches);
         let caches = Rc::new(caches);
         self.link.attach(&caches);
-        caches.purge_open_files(|_| true);
+        caches.purge_open_files(|_, _| true);
         for (thread, dir) in handover.late_callers {
             caches.outwait_late_caller(thread, dir);
         }

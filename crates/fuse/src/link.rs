@@ -60,6 +60,13 @@ impl Kernel for Link {
         }
     }
 
+    fn yield_all(&self) -> LocalBoxFuture<'static, ()> {
+        match self.caches() {
+            Some(caches) => Box::pin(caches.yield_all()),
+            None => Box::pin(async {}),
+        }
+    }
+
     /// The kernel has broken the file's leases by itself.
     fn rewrote(&self, ino: Ino, from: u64, to: u64) {
         if let Some(caches) = self.caches().filter(|caches| caches.is_announced(ino, from)) {

@@ -61,6 +61,16 @@ impl Caches {
         self.forget_twins(ino, pages, began).await;
     }
 
+    /// Saves and drops every owned page, as the session or the daemon ends.
+    pub fn yield_all(self: Rc<Self>) -> impl Future<Output = ()> {
+        let owned = self.purge_open_files(|_, inode| inode.owns_pages());
+        async move {
+            for ino in owned {
+                self.purged(ino).await;
+            }
+        }
+    }
+
     /// Drops the pages that were read with no claim, and so may be old. None of them is dirty, and the
     /// reads under way start again, so this waits for no other node.
     pub async fn purge_unowned(self: Rc<Self>, ino: Ino) {

@@ -148,6 +148,30 @@ fn a_foreign_read_into_a_mapping_outlasts_a_call_that_saves_stores_or_is_reporte
     });
 }
 
+/// A node that is reloaded hands over the shards that it leads (K25).
+#[test]
+fn a_foreign_read_into_a_mapping_outlasts_changes_of_leader() {
+    let cluster = Cluster::up();
+    let toy = Toy::mount(cluster.dir());
+    // Directories are spread over the shards.
+    let trials = Vec::from_iter((0..10).map(|dir| {
+        fs::create_dir(cluster.mount(dir % 5).join(dir.to_string())).unwrap();
+        let target = Target::new(&cluster, &format!("{dir}/plate"), SIZE);
+        let read = toy.read_to(target.mapping.address);
+        (target, read)
+    }));
+    cluster.dev("reload", &["0", "2", "3", "4"]);
+    for (target, read) in trials {
+        // The answer names the shard's term, if no notice has yet.
+        target.file.metadata().unwrap();
+        read.finish();
+        target.mapping.sync().unwrap();
+        assert!(target.has_mark());
+        target.change_there(false, |file| file.write_all_at(b"x", BESIDE));
+        assert_eq!(target.mapping.bytes()[BESIDE as usize], b'x');
+    }
+}
+
 #[test]
 fn a_foreign_read_into_a_purged_page_is_never_lost_in_silence() {
     let events: [Event; _] = [
