@@ -179,7 +179,7 @@ fn fsck_finds_a_chunk_that_nothing_names() {
         let session = SessionId { node: rpc.host().node(), incarnation: 1 };
         let chunk = ChunkRef { id: ChunkId { session, ino: Ino::ROOT, seq: 0 }, trio, len: LEN };
         let image = make_image(chunk, &[Bytes::from(vec![7; LEN as usize])]);
-        let put = PutChunk { chunk, epoch: info.epoch };
+        let put = PutChunk { chunk, epoch: info.epoch, may_overdraw: false };
         rpc.call_with(node, &put, image, PATIENCE).await.unwrap().0.unwrap();
     });
     let options = Options { leak_after: Duration::ZERO, quick: true };

@@ -117,7 +117,25 @@ impl Chunks {
         ino: Ino,
         parts: Vec<Bytes>,
     ) -> Result<ChunkRef, Errno> {
-        self.0.writer.put(session, ino, &parts).await
+        self.0.writer.put(session, ino, &parts, false).await
+    }
+
+    /// The same for writes that have returned. If need be, they take of the stores' overdraft.
+    pub async fn put_promised(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        parts: Vec<Bytes>,
+    ) -> Result<ChunkRef, Errno> {
+        match self.0.writer.put(session, ino, &parts, false).await {
+            Err(Errno::NOSPC) => self.0.writer.put(session, ino, &parts, true).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Whether the stores have been found full so lately that the map may not show it.
+    pub fn has_run_out(&self) -> bool {
+        self.0.writer.has_run_out()
     }
 
     /// Whether chunks are on their way to the stores over a link that is slow, but moving.

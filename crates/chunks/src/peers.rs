@@ -35,6 +35,7 @@ struct Peer {
     shun: Duration,
     shunned_until: Time,
     full_until: Time,
+    overdrawn_until: Time,
 }
 
 #[derive(Clone)]
@@ -65,14 +66,22 @@ impl Peers {
         self.atlas.with(|map| map.nodes.get(&node).is_none_or(|info| info.silent))
     }
 
-    pub fn is_full(&self, node: NodeId, now: Time) -> bool {
-        self.peers.borrow().get(&node).is_some_and(|peer| now < peer.full_until)
+    pub fn is_full(&self, node: NodeId, now: Time, may_overdraw: bool) -> bool {
+        let peer = self.peers.borrow().get(&node).copied().unwrap_or_default();
+        if may_overdraw {
+            return now < peer.overdrawn_until;
+        }
+        now < peer.full_until
             || self.atlas.with(|map| map.nodes.get(&node).is_some_and(|info| info.full))
     }
 
-    pub fn found_full(&self, node: NodeId) {
-        let until = self.rpc.host().now() + FULL_FOR;
-        self.peers.borrow_mut().entry(node).or_default().full_until = until;
+    pub fn found_full(&self, node: NodeId, is_overdrawn: bool) {
+        let mut peers = self.peers.borrow_mut();
+        let peer = peers.entry(node).or_default();
+        peer.full_until = self.rpc.host().now() + FULL_FOR;
+        if is_overdrawn {
+            peer.overdrawn_until = peer.full_until;
+        }
     }
 
     /// Notes that the store failed, or is later than it should be.

@@ -43,6 +43,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(320);
 /// Sequence numbers start at random below this, so that a cache left from another cluster, or from
 /// before a restore of this one, has no chunk of the same name.
 const FIRST_SEQ_MAX: u64 = 1 << (ChunkId::COUNT_BITS - 1);
+/// By this long after the stores were found full, the map says so.
+const MAP_LAG: Duration = Duration::from_secs(5);
 /// How many acknowledgements make a write durable.
 const ACKS_NEEDED: usize = if cfg!(sabotage = "third-sync") { COPIES - 1 } else { COPIES };
 
@@ -58,6 +60,7 @@ pub struct Writer {
     last_success: Cell<Time>,
     /// When an attempt was last seen to be waiting only for its bytes to get through.
     last_moving: Cell<Option<Time>>,
+    last_out_of_room: Cell<Option<Time>>,
 }
 
 /// The bytes under one name, on their way to one trio. A name is never used for a second attempt,
@@ -66,6 +69,7 @@ struct Attempt {
     chunk: ChunkRef,
     target: Target,
     started: Time,
+    may_overdraw: bool,
     awaited: RefCell<Vec<NodeId>>,
 }
 
@@ -97,6 +101,7 @@ impl Writer {
         Self {
             traffic: Traffic(rpc.host().clone()),
             last_moving: Cell::default(),
+            last_out_of_room: Cell::default(),
             rpc,
             atlas,
             peers,
@@ -113,6 +118,7 @@ impl Writer {
         session: SessionId,
         ino: Ino,
         parts: &[Bytes],
+        may_overdraw: bool,
     ) -> Result<ChunkRef, Errno> {
         let len: usize = parts.iter().map(Bytes::len).sum();
         if !(1..=CHUNK_MAX).contains(&len) {
@@ -126,14 +132,16 @@ impl Writer {
             let id = ChunkId { session, ino, seq: self.take_seq() };
             let chunk = ChunkRef { id, trio: target.trio, len: len as u32 };
             let awaited = RefCell::new(target.members.to_vec());
-            Rc::new(Attempt { chunk, target, started: self.now(), awaited })
+            Rc::new(Attempt { chunk, target, started: self.now(), may_overdraw, awaited })
         };
         let mut running = Vec::new();
-        let outcome = self.race_attempts(parts, len, begin, &mut running, deadline).await;
+        let outcome =
+            self.race_attempts(parts, len, may_overdraw, begin, &mut running, deadline).await;
         running.iter().for_each(|loser| self.abandon(loser));
         outcome.map_err(|failure| {
             let is_full = matches!(failure, Failure::Refused(_, PutRefusal::Full));
-            if is_full || self.is_cluster_full() {
+            if is_full || self.is_cluster_full(may_overdraw) {
+                self.last_out_of_room.set(Some(self.now()));
                 return Errno::NOSPC;
             }
             tracing::error!(%ino, "could not store a chunk: {failure}");
@@ -149,6 +157,10 @@ impl Writer {
         seq
     }
 
+    pub fn has_run_out(&self) -> bool {
+        self.last_out_of_room.get().is_some_and(|seen| self.now() - seen < MAP_LAG)
+    }
+
     pub fn is_sending_slowly(&self) -> bool {
         self.last_moving.get().is_some_and(|seen| self.now() - seen < RESEND_AFTER * 2)
     }
@@ -159,6 +171,7 @@ impl Writer {
         &self,
         parts: &[Bytes],
         len: usize,
+        may_overdraw: bool,
         begin: impl Fn(Target) -> Rc<Attempt>,
         running: &mut Vec<Rc<Attempt>>,
         mut deadline: Time,
@@ -167,12 +180,12 @@ impl Writer {
         let (mut failure, mut pause) = (Failure::NoTrio, Duration::ZERO);
         let last_deadline = deadline + EXCUSE_MAX;
         while self.now() < deadline {
-            if let Some(target) = self.next_target(running, len) {
+            if let Some(target) = self.next_target(running, len, may_overdraw) {
                 let attempt = begin(target);
                 running.push(attempt.clone());
                 outcomes.push(async move { (self.run(&attempt, parts).await, attempt) });
             } else if running.is_empty() {
-                if self.is_cluster_full() {
+                if self.is_cluster_full(may_overdraw) {
                     break;
                 }
                 self.atlas.changed(PAUSE).await;
@@ -210,7 +223,12 @@ impl Writer {
     }
 
     /// A trio for a first attempt, or for a hedge if the running attempts deserve one.
-    fn next_target(&self, running: &[Rc<Attempt>], len: usize) -> Option<Target> {
+    fn next_target(
+        &self,
+        running: &[Rc<Attempt>],
+        len: usize,
+        may_overdraw: bool,
+    ) -> Option<Target> {
         if running.iter().any(|it| it.awaits_only(|node| self.traffic.excuses(node))) {
             return None;
         }
@@ -230,7 +248,7 @@ impl Writer {
         late.retain(|node| !blames_down || is_down(node));
 
         let health = |node| {
-            let is_usable = !late.contains(&node) && !self.peers.is_full(node, now);
+            let is_usable = !late.contains(&node) && !self.peers.is_full(node, now, may_overdraw);
             is_usable.then(|| self.peers.health(node, now))
         };
         let target = self.atlas.with(|map| {
@@ -239,7 +257,8 @@ impl Writer {
         });
         let is_sound = target.is_some_and(|target| target.health != Health::Down);
         if !is_sound && (running.is_empty() || blames_down) {
-            let is_unfit = |node: &NodeId| is_down(node) || self.peers.is_full(*node, now);
+            let is_unfit =
+                |node: &NodeId| is_down(node) || self.peers.is_full(*node, now, may_overdraw);
             self.atlas.ask_for_trio(self.stores().into_iter().filter(is_unfit).collect());
         }
         let Some(latest) = running.last() else { return target };
@@ -257,7 +276,8 @@ impl Writer {
         // A lone chunk would only wait for two hand-offs.
         let apart = Blocks::all(chunk).is_bulk() && self.in_flight.gate.taken() > chunk.len.into();
         let image = self.rpc.host().compute(apart, move || make_image(chunk, &parts)).await;
-        let request = PutChunk { chunk: attempt.chunk, epoch: attempt.target.epoch };
+        let request =
+            PutChunk { chunk, epoch: attempt.target.epoch, may_overdraw: attempt.may_overdraw };
         let send = async |node| (node, self.send(node, &request, &image).await);
         let mut replies: FuturesUnordered<_> =
             attempt.target.members.map(send).into_iter().collect();
@@ -292,7 +312,7 @@ impl Writer {
                 }
                 Ok((Err(refusal), _)) => {
                     match refusal {
-                        PutRefusal::Full => self.peers.found_full(node),
+                        PutRefusal::Full => self.peers.found_full(node, request.may_overdraw),
                         PutRefusal::WrongTrio => self.atlas.ask_for_trio(Vec::new()),
                         _ => self.peers.suspect(node),
                     }
@@ -320,10 +340,11 @@ impl Writer {
     }
 
     /// Whether it is lack of space that leaves too few stores for a trio.
-    fn is_cluster_full(&self) -> bool {
+    fn is_cluster_full(&self, may_overdraw: bool) -> bool {
         let (now, mut stores) = (self.now(), self.stores());
         stores.retain(|node| !self.peers.is_silent(*node));
-        let with_room = stores.iter().filter(|node| !self.peers.is_full(**node, now)).count();
+        let with_room =
+            stores.iter().filter(|node| !self.peers.is_full(**node, now, may_overdraw)).count();
         with_room < COPIES && stores.len() >= COPIES
     }
 

@@ -5,10 +5,11 @@
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
-use baton_host::Permit;
+use baton_host::{Permit, Time};
 use baton_wire::{
     Errno, SessionId,
     fs::{Attr, CHUNK_MAX, Data, Extent, Strip, Times},
+    room::Allowance,
     times::Written,
     token::WriteToken,
 };
@@ -29,6 +30,8 @@ pub(crate) struct Buffer {
     /// The version without the buffered writes. Each adds one.
     pub(crate) content_version: u64,
     pub(crate) dater: Dater,
+    /// With the time at which it was heard.
+    pub(crate) allowance: (Allowance, Time),
     open: Option<Batch>,
     /// Oldest first.
     pub(crate) sealed: VecDeque<Rc<Batch>>,
@@ -89,6 +92,7 @@ impl Buffer {
             first_version: attr.content_version,
             content_version: attr.content_version,
             dater,
+            allowance: (Allowance::Nothing, Time::default()),
             open: None,
             sealed: VecDeque::new(),
             committed: 0,
@@ -163,8 +167,12 @@ impl Buffer {
         let written = self.batches().last()?.written;
         let count: u64 = self.batches().map(|batch| u64::from(batch.count())).sum();
         let content_version = self.content_version + count;
-        let bytes = self.batches().map(|batch| batch.bytes as u64).sum();
+        let bytes = self.bytes();
         Some(Unsaved { token: self.token.number, size: self.size, written, content_version, bytes })
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.batches().map(|batch| batch.bytes as u64).sum()
     }
 
     /// What is buffered within `from..to`, oldest first.

@@ -8,6 +8,7 @@ use std::{rc::Rc, time::Duration};
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Data, Extent, INLINE_MAX, Strip, Times},
+    room,
     shard::{Answer, Change},
     times::Written,
     token::{Token, WriteToken},
@@ -27,6 +28,16 @@ const EXTENTS_MAX: usize = 1024;
 /// How long a write token is kept after its file was synced and closed, unless it is recalled.
 const LINGER: Duration = Duration::from_millis(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Where bytes may be stored.
+#[derive(Clone, Copy)]
+pub(crate) enum Place {
+    Any,
+    /// Not inline, however few they are.
+    Chunk,
+    /// Even in the stores' overdraft.
+    Promised,
+}
 
 /// The leading batches of a buffer, ready to be committed together.
 #[derive(Default)]
@@ -183,7 +194,8 @@ impl Client {
 
     async fn upload(self, file: Rc<File>, session: SessionId, batch: Rc<Batch>) {
         let stored = loop {
-            match self.in_line(&file, self.store(session, file.ino, &batch.runs)).await {
+            let storing = self.store(session, file.ino, &batch.runs, Place::Promised);
+            match self.in_line(&file, storing).await {
                 Err(Errno::IO) if self.session_is(session) => self.0.host.sleep(RETRY_PAUSE).await,
                 stored => break stored,
             }
@@ -200,6 +212,7 @@ impl Client {
         session: SessionId,
         ino: Ino,
         runs: &Runs,
+        place: Place,
     ) -> Result<Vec<Extent>> {
         let mut parts = Vec::new();
         // Where each stretch of adjacent runs starts in the file and among the parts, and its length.
@@ -216,9 +229,14 @@ impl Client {
             total += bytes.len();
             parts.push(bytes.clone());
         }
-        let data = match total <= INLINE_MAX {
-            true => Data::Inline(Bytes::from(parts.concat())),
-            false => Data::whole(self.0.chunks.put(session, ino, parts).await?),
+        let data = match place {
+            Place::Any | Place::Promised if total <= INLINE_MAX => {
+                Data::Inline(Bytes::from(parts.concat()))
+            }
+            Place::Promised if self.0.host.level().get() >= room::LEVEL => {
+                Data::whole(self.0.chunks.put_promised(session, ino, parts).await?)
+            }
+            _ => Data::whole(self.0.chunks.put(session, ino, parts).await?),
         };
         let packed = Extent { offset: 0, data };
         let extents = stretches.into_iter().filter_map(|(offset, skip, len)| {
@@ -279,7 +297,8 @@ impl Client {
                 return Ok(());
             }
             file.buffer.borrow_mut().iter_mut().for_each(|it| it.dater.hear(&self.0.host, &answer));
-            answer.outcome?;
+            answer.outcome.clone()?;
+            self.hear_allowance(file, &answer);
             self.0.commits.update(|commits| commits + 1);
         }
         let mut slot = file.buffer.borrow_mut();

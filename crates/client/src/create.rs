@@ -76,6 +76,7 @@ impl Client {
         let file = self.file(attr.ino);
         if let Some(token) = token {
             file.start_buffering(session, token, &attr, Dater::new(&self.0.host, &answer, &attr));
+            self.hear_allowance(&file, &answer);
             file.buffer.borrow_mut().iter_mut().for_each(|buffer| buffer.is_from_birth = true);
             let channel = self.channel(session, dir.shard());
             let mut numbers = channel.reserved.borrow_mut();

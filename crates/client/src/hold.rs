@@ -103,6 +103,7 @@ impl Client {
             };
             let attr = attr_of(&answer, file.ino)?;
             file.start_buffering(session, token, &attr, Dater::new(&self.0.host, &answer, &attr));
+            self.hear_allowance(file, &answer);
         }
         let mut slot = file.buffer.borrow_mut();
         let buffer = slot.as_mut().expect("nothing was awaited since it was seen or made");

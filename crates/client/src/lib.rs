@@ -9,7 +9,7 @@
 //! | the window, notices and being fenced | `session` |
 //! | a request to a shard, and its retries | `request`, `detour`, `doubt`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
-//! | a write, from the call to three disks | `write`, `buffer`, `commit` |
+//! | a write, from the call to three disks | `write`, `room`, `buffer`, `commit` |
 //! | mapped files, here and on other mounts | `claim`, `patch`, `watch` |
 //! | a restart of the daemon under open files | `handover` |
 
@@ -43,6 +43,7 @@ mod read;
 mod read_ahead;
 mod recall;
 mod request;
+mod room;
 mod runs;
 mod session;
 mod walk_ahead;
@@ -131,6 +132,7 @@ struct Mount {
     waiters: RefCell<handover::Waiters>,
     /// One unit for each buffered byte.
     dirty: Gate,
+    survey: Cell<room::Survey>,
     /// How often a buffered commit has finished, or a long one has gone further.
     commits: Cell<u64>,
     line: line::Line,
@@ -163,6 +165,7 @@ impl Client {
             renames: RefCell::default(),
             files: RefCell::default(),
             waiters: RefCell::default(),
+            survey: Cell::default(),
             commits: Cell::default(),
             line: Default::default(),
             traffic: RefCell::default(),

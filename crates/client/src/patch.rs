@@ -13,7 +13,10 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::{Client, Handle, Hold, Result, claim::WriteBack, files::Open, runs::Runs};
+use crate::{
+    Client, Handle, Hold, Result, claim::WriteBack, commit::Place, files::Open, room::Source,
+    runs::Runs,
+};
 
 /// The most runs that are committed as they are.
 const RUNS_MAX: usize = 16;
@@ -58,7 +61,8 @@ impl Client {
             runs.iter().map(Range::len).sum::<usize>() <= SMALL && !file.is_yielding_many();
         if runs.len() <= RUNS_MAX
             && (is_through || is_small)
-            && (is_through || self.admit(&open, after.len(), may_acquire).await?.is_none())
+            && (is_through
+                || self.admit(&open, after.len(), Source::Mapping, may_acquire).await?.is_none())
         {
             return self.commit_runs(&open, span.start, &after, runs).await;
         }
@@ -107,7 +111,8 @@ impl Client {
         let (file, ino) = (&open.file, open.file.ino);
         let session = self.session().await?;
         open.check()?;
-        let (extents, mtime) = (self.store(session, ino, runs).await?, self.0.host.wall_clock());
+        let (extents, mtime) =
+            (self.store(session, ino, runs, Place::Any).await?, self.0.host.wall_clock());
         let write = Change::Write {
             ino,
             extents,
@@ -131,7 +136,10 @@ impl Client {
         after: &[u8],
     ) -> Result<bool> {
         let file = &open.file;
-        let Some(memory) = self.admit(open, after.len(), false).await? else { return Ok(false) };
+        let memory = self.admit(open, after.len(), Source::Mapping, false).await?;
+        if memory.is_none() {
+            self.drain(file).await?;
+        }
         // The buffer is copied first. If it is committed meanwhile, the extents found next may lack
         // it, but the copy does not.
         let Some((to, buffered)) = file.buffer.borrow().as_ref().map(|buffer| {
@@ -160,6 +168,14 @@ impl Client {
         if !hold.lasts() {
             return Ok(false);
         }
+        // If the disks have no room for these, the writes that programs have buffered must not go with them.
+        let Some(memory) = memory else {
+            let mut runs = Runs::default();
+            runs.lay(Extent { offset: from, data: Data::Inline(merged.into()) });
+            self.commit_stores(open, &runs).await?;
+            self.note_advance(file.ino);
+            return Ok(true);
+        };
         // As on Linux, a store takes no set-id bits away. A write that is waiting for its turn may.
         let strip = file.strip.replace(Strip::Nothing);
         let buffered = self.buffer(file, Some(from), merged.into(), memory);

@@ -10,7 +10,7 @@ use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, fs::CHUNK_MAX};
 use bytes::Bytes;
 
-use crate::{Client, Handle, Hold, Result, buffer::Buffer, files::File};
+use crate::{Client, Handle, Hold, Result, buffer::Buffer, files::File, room::Source};
 
 /// A call that sends no piece for this long loses the token. A leader would soon seize it anyway.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
@@ -59,12 +59,23 @@ impl Client {
             file.call.replace(Some(self.hold_in_turn(file).await?));
         }
         let placed = async {
-            let memory = self.admit(&open, data.len(), false).await?.ok_or(Errno::IO)?;
-            if at.is_some() && at != file.buffer.borrow().as_ref().map(|buffer| buffer.size) {
+            let memory = self.admit(&open, data.len(), Source::Call, false).await?;
+            let kept = file.buffer.borrow().as_ref().map(|it| (it.session, it.size));
+            let (session, size) = kept.ok_or(Errno::IO)?;
+            if at.is_some_and(|at| at != size) {
                 return Ok(None);
             }
             open.has_written.set(true);
-            self.buffer(file, None, data, memory).map(Some)
+            if let Some(memory) = memory {
+                return self.buffer(file, None, data, memory).map(Some);
+            }
+            let offset = Box::pin(self.write_through(session, &open, None, data)).await?;
+            self.note_advance(file.ino);
+            if at.is_some_and(|at| at != offset) {
+                tracing::warn!(ino = %file.ino, "EIO: the write token was lost amid an append");
+                return Err(Errno::IO);
+            }
+            Ok(Some(offset))
         };
         let placed = placed.await;
         if is_last || !matches!(placed, Ok(Some(_))) {

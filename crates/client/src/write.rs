@@ -12,10 +12,12 @@ use bytes::Bytes;
 
 use crate::{
     Client, Handle, Result,
+    commit::Place,
     dating::Dater,
     files::{File, Open},
     patience::Patience,
     request::{attr_of, unexpected},
+    room::Source,
     runs::Runs,
 };
 
@@ -148,8 +150,11 @@ impl Client {
         change: Change,
     ) -> Result<Answer> {
         let answer = self.change(session, file.ino, change).await;
-        match answer.as_ref().ok().and_then(|answer| attr_of(answer, file.ino).ok()) {
-            Some(attr) => file.buffer.borrow_mut().iter_mut().for_each(|b| b.follow(&attr)),
+        match answer.as_ref().ok().and_then(|it| Some((it, attr_of(it, file.ino).ok()?))) {
+            Some((answer, attr)) => {
+                file.buffer.borrow_mut().iter_mut().for_each(|b| b.follow(&attr));
+                self.hear_allowance(file, answer);
+            }
             // A refusal has changed nothing, and the token must not go before the pages.
             None if file.is_kept_for_pages()
                 && answer.as_ref().is_err_and(|it| *it != Errno::IO) => {}
@@ -178,12 +183,10 @@ impl Client {
         let may_acquire =
             is_worth_a_token(&open, offset, data.len()) && !self.is_mapped_elsewhere(file.ino);
         if !open.must_write_through(offset.map(|offset| offset..end))
-            && let Some(memory) = self.admit(&open, data.len(), may_acquire).await?
+            && let Some(memory) = self.admit(&open, data.len(), Source::Call, may_acquire).await?
         {
             return self.buffer(file, offset, data, memory);
         }
-        self.drain(file).await?;
-        open.check()?;
         self.write_through(session, &open, offset, data).await
     }
 
@@ -194,16 +197,35 @@ impl Client {
         &self,
         open: &Open,
         len: usize,
+        source: Source,
         may_acquire: bool,
     ) -> Result<Option<Permit>> {
-        while self.make_room(self.session().await?, open, len, may_acquire).await? {
-            let memory = self.reserve(len as u64 + WRITE_OVERHEAD).await?;
+        let (file, cost, mut has_drained) = (&open.file, len as u64 + WRITE_OVERHEAD, false);
+        while cost <= self.share_of_stores()
+            && self.make_room(self.session().await?, open, len, may_acquire).await?
+        {
+            let memory = self.reserve(cost).await?;
             open.check()?;
-            if open.file.buffer.borrow().as_ref().is_some_and(|buffer| !buffer.returning) {
+            if file.buffer.borrow().as_ref().is_none_or(|buffer| buffer.returning) {
+                continue;
+            }
+            if self.0.dirty.taken() > self.share_of_stores() {
+                self.seal_all();
+            } else if self.is_within_allowance(file, len, source) {
                 return Ok(Some(memory));
             }
+            drop(memory);
+            if std::mem::replace(&mut has_drained, true) {
+                break;
+            }
+            self.drain(file).await?;
         }
         Ok(None)
+    }
+
+    fn seal_all(&self) {
+        let files = self.0.files.borrow().all();
+        files.iter().for_each(|file| self.seal(file));
     }
 
     /// Waits until there is memory for a write. This is what slows a fast writer down.
@@ -211,8 +233,7 @@ impl Client {
         if let Some(permit) = self.0.dirty.try_enter(bytes) {
             return Ok(permit);
         }
-        let files = self.0.files.borrow().all();
-        files.iter().for_each(|file| self.seal(file));
+        self.seal_all();
         let mut entering = std::pin::pin!(self.0.dirty.enter(bytes));
         let mut patience = Patience::new(self);
         loop {
@@ -261,6 +282,7 @@ impl Client {
                     &attr,
                     Dater::new(&self.0.host, &answer, &attr),
                 );
+                self.hear_allowance(file, &answer);
                 Ok(true)
             }
             Ok(Detail::Acquired(None)) => {
@@ -294,7 +316,7 @@ impl Client {
         Ok(offset)
     }
 
-    async fn write_through(
+    pub(crate) async fn write_through(
         &self,
         session: SessionId,
         open: &Open,
@@ -302,9 +324,15 @@ impl Client {
         data: Bytes,
     ) -> Result<u64> {
         let (file, ino, strip) = (&open.file, open.file.ino, open.file.strip.get());
+        self.drain(file).await?;
+        let place = match self.needs_chunk(ino, offset, data.len()).await? {
+            true => Place::Chunk,
+            false => Place::Any,
+        };
+        open.check()?;
         let mut runs = Runs::default();
         runs.lay(Extent { offset: offset.unwrap_or(0), data: Data::Inline(data) });
-        let mut extents = self.store(session, ino, &runs).await?;
+        let mut extents = self.store(session, ino, &runs, place).await?;
         if let Some(offset) = offset {
             let mtime = self.0.host.wall_clock();
             let write = Change::Write {

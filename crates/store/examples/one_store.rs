@@ -73,8 +73,10 @@ async fn load(rpc: Rpc) -> Result<()> {
             ChunkRef { id, trio: TrioId((index % TRIOS) as u32), len: kib * 1024 }
         };
         let put = async |index| {
-            let (request, image) =
-                (PutChunk { chunk: chunk(index), epoch: 0 }, make_image(chunk(index), &data));
+            let (request, image) = (
+                PutChunk { chunk: chunk(index), epoch: 0, may_overdraw: false },
+                make_image(chunk(index), &data),
+            );
             Ok(rpc.call_with(NODE, &request, image, TIMEOUT).await?.0.map(drop)?)
         };
         time(&format!("write {kib} KiB x{writers}"), count, writers, put).await?;

@@ -91,7 +91,7 @@ impl Store {
         match image {
             Ok(image) => self
                 .shelf
-                .put(chunk, image, Caching::Drop)
+                .put(chunk, image, Caching::Drop, false)
                 .await
                 .map_or(Mended::NotYet, |()| Mended::Done),
             Err(_) if self.shelf.is_buried(chunk) => Mended::Done,

@@ -79,7 +79,7 @@ impl Store {
         request: PutChunk,
         image: Bytes,
     ) -> Result<Receipt, PutRefusal> {
-        let PutChunk { chunk, epoch } = request;
+        let PutChunk { chunk, epoch, may_overdraw } = request;
         self.pacer.note_use();
         if !Blocks::all(chunk).is_valid() || chunk.id.session.node != writer {
             return Err(PutRefusal::Garbled);
@@ -88,7 +88,7 @@ impl Store {
         let _permit = self.writes.try_enter(cost).ok_or(PutRefusal::Busy)?;
         self.await_epoch(chunk.trio, epoch).await;
         self.writable_epoch(chunk.trio)?;
-        self.put_once(chunk, image).await?;
+        self.put_once(chunk, image, may_overdraw).await?;
         // The epoch is read after the chunk is in the index. So by the time this store's map shows
         // a later one, which is what seals it, the chunk is in every list that the store gives.
         Ok(Receipt { epoch: self.writable_epoch(chunk.trio)?, stored: self.shelf.stored() })
@@ -96,7 +96,12 @@ impl Store {
 
     /// A writer sends an image again when its answer is late, which is just when the disk could
     /// least afford to write it twice.
-    async fn put_once(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
+    async fn put_once(
+        &self,
+        chunk: ChunkRef,
+        image: Bytes,
+        may_overdraw: bool,
+    ) -> Result<(), PutRefusal> {
         let Arrivals { chunks, finished } = &self.arrivals;
         finished.until(|| !chunks.borrow().contains(&chunk.id)).await;
         if self.shelf.has_verified(chunk) || self.shelf.is_buried(chunk) {
@@ -108,7 +113,7 @@ impl Store {
             _ => Caching::Keep,
         };
         chunks.borrow_mut().insert(chunk.id);
-        let outcome = self.shelf.put(chunk, image, caching).await;
+        let outcome = self.shelf.put(chunk, image, caching, may_overdraw).await;
         chunks.borrow_mut().remove(&chunk.id);
         finished.notify();
         outcome

@@ -92,7 +92,7 @@ pub enum Change {
     ///
     /// `EIO` unless the session still holds `token`, and `release` gives it back; `EAGAIN` if a chunk has
     /// been condemned, and must be stored anew. `times` are set afterwards, as by `tar` and `cp -p`, which
-    /// saves them a commit.
+    /// saves them a commit. From level 8 it is [never refused for lack of room](crate::room).
     Flush {
         ino: Ino,
         extents: Vec<Extent>,
@@ -157,7 +157,7 @@ pub enum Detail {
         moved: Entry,
         other: Option<Entry>,
     },
-    /// `None`: the file has rival writers, so write through.
+    /// `None`: the file has rival writers, or little room, so write through.
     Acquired(Option<WriteToken>),
     /// `compact` asks this one appender to move that inline range of the file into a chunk.
     Appended {

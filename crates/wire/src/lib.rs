@@ -21,6 +21,7 @@ mod printable;
 pub mod quota;
 pub mod recovery;
 pub mod restore;
+pub mod room;
 pub mod shard;
 pub mod snapshot;
 pub mod store;

@@ -13,6 +13,7 @@ pub use crate::change::{Change, Detail, Handoff, ticket};
 use crate::{
     ChunkId, Errno, Ino, NodeId, SessionId, ShardId, Since, TrioId, call, cast,
     fs::{Attr, ChunkRef, Entry, Layout, Lock, Name, Timestamp},
+    room::Allowance,
     token::{Lasting, Stamp, Token},
 };
 
@@ -179,6 +180,9 @@ pub struct View {
     /// In the answer to a change: no other mount has ever been shown the inode, so none needs a [`Query::Push`].
     #[serde(with = "Since::<7>")]
     pub is_private: bool,
+    /// In the answer to a change, if the sender has the file's write token.
+    #[serde(with = "Since::<8>")]
+    pub allowance: Allowance,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, NodeId, TrioId, block::Blocks, call, fs::ChunkRef};
+use crate::{ChunkId, NodeId, Since, TrioId, block::Blocks, call, fs::ChunkRef};
 
 /// How many stores hold each chunk.
 pub const COPIES: usize = 3;
@@ -24,6 +24,9 @@ pub struct PutChunk {
     pub chunk: ChunkRef,
     /// A store that knows only an earlier epoch waits a little for this one.
     pub epoch: u64,
+    /// It has buffered writes, and no trio has room but for the [overdraft](crate::room::overdraft).
+    #[serde(with = "Since::<8>")]
+    pub may_overdraw: bool,
 }
 call!(401, Store, PutChunk => Result<Receipt, PutRefusal>);
 

@@ -175,7 +175,7 @@ fn a_chunk_that_comes_back_with_another_length_harms_no_reader() {
         chunk.id.session = liar.session;
         chunk.id.seq = 1 << 20;
         let trio = liar.map.get().trios[&chunk.trio].clone();
-        let put = PutChunk { chunk, epoch: trio.epoch };
+        let put = PutChunk { chunk, epoch: trio.epoch, may_overdraw: false };
         let image = make_image(chunk, &[vec![8; 20_000].into()]);
         for member in &trio.members {
             let _ = liar.rpc.call_with(member.node, &put, image.clone(), ATTEMPT).await;

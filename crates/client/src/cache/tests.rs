@@ -38,6 +38,7 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         is_watched: false,
         is_mapped: false,
         is_private: false,
+        allowance: Default::default(),
     };
     let facts = Facts { views: vec![view], names, page };
     Answer {

@@ -47,6 +47,10 @@ impl Quotas {
         self.recharged.notify();
     }
 
+    pub fn has_heard(&self) -> bool {
+        self.asked_at.get().is_some()
+    }
+
     fn learn(&self, Shared { mut others, is_whole }: Shared, asked_at: Time) {
         // A new leader of the council must not make room that is not there.
         if !is_whole {

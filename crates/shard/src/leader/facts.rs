@@ -169,6 +169,8 @@ impl<'a> Report<'a> {
         let is_private = self.answers_change
             && self.leader.host().level().get() >= Level(7)
             && self.leader.is_private(&attr, self.session);
+        let is_writer = || self.records.writer(inode).is_some_and(|it| it.session == self.session);
+        let allowance = (self.answers_change && is_writer()).then(|| self.leader.allowance(inode));
         let view = View {
             attr,
             layout,
@@ -178,6 +180,7 @@ impl<'a> Report<'a> {
             is_watched,
             is_mapped,
             is_private,
+            allowance: allowance.unwrap_or_default(),
         };
         self.facts.views.push(view);
     }

@@ -4,8 +4,9 @@ use baton_wire::{
     Ino, ProjectId,
     fs::{CHUNK_MAX, Entry, Extent, Name, RenameMode},
     map::Quota,
-    quota::{Allowance, Amount, Headroom},
+    quota::{self, Amount, Headroom},
     restore::{Graft, Source},
+    room::{self, Allowance},
     shard::{Change, Detail, Refusal},
 };
 
@@ -18,8 +19,8 @@ use crate::{
     },
 };
 
-/// With less room than this, writes are not buffered. So `write` itself fails, and not only a `close`
-/// whose result many programs ignore.
+/// The last of a quota's room, which only writes that are not buffered can take. Those are judged one by
+/// one, whereas each file's allowance is given without regard to the others'.
 const BUFFERING_ROOM: u64 = CHUNK_MAX as u64;
 
 /// What a change would add to the quotas that cover `to`, and do not cover `from`.
@@ -52,6 +53,7 @@ impl Leader {
             }
             // These are stores into a mapping, whose program may be past hearing of an error.
             Change::Write { claim: Some(_), .. } => return Ok(()),
+            Change::Flush { .. } if self.gives_allowances() => return Ok(()),
             Change::Write { ino, extents, .. } | Change::Flush { ino, extents, .. } => {
                 self.growth_of_file(*ino, |inode| self.bytes_added(inode, extents))
             }
@@ -64,6 +66,12 @@ impl Leader {
             }
             Change::Link { dir, ino, .. } => {
                 order.evidence.crosses_quotas = self.is_across_an_edge(*dir, *ino).await?;
+                return Ok(());
+            }
+            Change::Acquire { ino } | Change::Demand { ino } => {
+                if self.project_in(*ino) != ProjectId::NONE {
+                    self.await_first_accounts().await;
+                }
                 return Ok(());
             }
             _ => return Ok(()),
@@ -84,6 +92,29 @@ impl Leader {
         Ok(!self.without_room_for(&[growth]).await.is_empty())
     }
 
+    pub(super) fn gives_allowances(&self) -> bool {
+        self.host().level().get() >= room::LEVEL
+    }
+
+    pub(super) fn allowance(&self, inode: &Inode) -> Allowance {
+        if !self.gives_allowances() {
+            return Allowance::Unlimited;
+        }
+        if !self.fitness.room.may_grow(self.shard) {
+            return Allowance::Nothing;
+        }
+        if inode.project == ProjectId::NONE || !self.has_quotas() {
+            return Allowance::Unlimited;
+        }
+        if !self.quotas.has_heard() {
+            return Allowance::Bytes(0);
+        }
+        let uncounted = if inode.attr.nlink == 0 { inode.attr.allocated } else { 0 };
+        self.headroom(inode.attr.ino).bytes.map_or(Allowance::Unlimited, |it| {
+            Allowance::Bytes(it.free.saturating_sub(BUFFERING_ROOM).saturating_sub(uncounted))
+        })
+    }
+
     pub(super) fn is_near_quota(&self, ino: Ino) -> bool {
         self.has_quotas() && self.headroom(ino).bytes.is_some_and(|it| it.free < BUFFERING_ROOM)
     }
@@ -97,7 +128,7 @@ impl Leader {
 
     fn headroom(&self, ino: Ino) -> Headroom {
         let quotas = self.quotas_over(self.project_in(ino));
-        let left = |limit: u64, used| Allowance { free: limit.saturating_sub(used), limit };
+        let left = |limit: u64, used| quota::Allowance { free: limit.saturating_sub(used), limit };
         Headroom {
             bytes: quotas.iter().filter_map(|(it, used)| Some(left(it.bytes?, used.bytes))).min(),
             files: quotas.iter().filter_map(|(it, used)| Some(left(it.files?, used.files))).min(),

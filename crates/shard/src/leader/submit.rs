@@ -128,6 +128,7 @@ impl Leader {
         let is_mkdir = matches!(&change, Change::Create { inode, .. } if inode.kind == Kind::Dir);
         let may_spread = is_mkdir && self.phase.get() == Phase::Serving;
         let home = may_spread.then(|| self.choose_home()).flatten();
+        let is_promised = matches!(change, Change::Flush { .. }) && self.gives_allowances();
         Order {
             session: header.session,
             seq,
@@ -137,7 +138,7 @@ impl Leader {
             change,
             evidence: Evidence {
                 home,
-                is_cramped: !self.fitness.room.may_grow(self.shard),
+                is_cramped: !is_promised && !self.fitness.room.may_grow(self.shard),
                 cut_max: self.cut_max,
                 ..Evidence::default()
             },
@@ -157,6 +158,7 @@ impl Leader {
             Change::Acquire { ino }
                 if !self.heat.borrow().favours_buffering(ino, self.host().now())
                     || self.records().other_owner(ino, order.session).is_some()
+                    || order.evidence.is_cramped
                     || self.is_near_quota(ino) =>
             {
                 let subjects = vec![Token::Inode(ino)];

@@ -9,7 +9,7 @@ use baton_wire::{
     fs::{
         Caller, ChunkRef, Data, Extent, Kind, LockMode, NewInode, RenameMode, SetAttr, XattrMode,
     },
-    limits::{self, Limits},
+    limits::Limits,
     shard::{Ask, Change, Detour, Header, Query, Request, Submit},
     store::{DeleteChunks, Ping, PutChunk},
     token::Lasting,
@@ -149,8 +149,12 @@ fn shards_refuse_a_read_only_mounts_changes_in_each_of_its_sessions() {
 
         (0..5).for_each(|node| stage.restart(NodeId(node)));
         stage.world.sleep(MINUTE).await;
-        let join =
-            Join { after: 1, nonce: 1, endpoint: "elsewhere:1".into(), level: limits::LEVEL };
+        let join = Join {
+            after: 1,
+            nonce: 1,
+            endpoint: "elsewhere:1".into(),
+            level: baton_wire::Level::NEWEST,
+        };
         let answers = ask_all(&liar, &join).await;
         assert!(answers.iter().any(|it| matches!(it, Ok(Joined::Session(_)))));
         stage.world.sleep(SECOND).await;
@@ -169,7 +173,8 @@ fn stores_and_the_council_serve_a_writers_calls_only_to_a_mount_that_may_write()
             let id = ChunkId { session: session_of(stage, node).await, seq: 1, ino: ROOT };
             let trio = *stage.map().await.trios.keys().next().unwrap();
             let (liar, replies) = (steal(stage, node, Role::Mount), if may_write { 5 } else { 0 });
-            let put = PutChunk { chunk: ChunkRef { id, trio, len: 1 }, epoch: 0 };
+            let put =
+                PutChunk { chunk: ChunkRef { id, trio, len: 1 }, epoch: 0, may_overdraw: false };
             assert_eq!(ask_all(&liar, &put).await.len(), replies);
             let delete = DeleteChunks { chunks: vec![(trio, id)] };
             assert_eq!(ask_all(&liar, &delete).await.len(), replies);

@@ -14,6 +14,7 @@ use baton_host::{Disk, File, Space, Time};
 use baton_wire::{
     block::Blocks,
     fs::{CHUNK_MAX, ChunkRef},
+    room::{overdraft, reserve},
     store::PutRefusal,
 };
 use bytes::Bytes;
@@ -27,10 +28,6 @@ use super::{
 const LANES: usize = 4;
 /// A batch takes no more chunks once it has this many bytes.
 const BATCH_GOAL: usize = 4 << 20;
-/// Chunks leave a twentieth of the disk free, up to this much. The metadata needs room even when
-/// the cluster is full, or nothing could be deleted.
-const RESERVE_MAX: u64 = 2 << 30;
-const RESERVE_SHARE: u64 = 20;
 
 /// Whether a chunk stays in the kernel's page cache once it is synced.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,6 +40,7 @@ struct Waiting {
     chunk: ChunkRef,
     image: Bytes,
     caching: Caching,
+    may_overdraw: bool,
     done: oneshot::Sender<Result<(), PutRefusal>>,
 }
 
@@ -50,6 +48,8 @@ pub struct Lanes {
     /// It is bounded by the callers, who hold permits for the bytes.
     queue: VecDeque<Waiting>,
     running: usize,
+    /// The bytes of those lanes' batches.
+    writing: u64,
     /// Where each segment that is open but idle goes on.
     idle: Vec<Tail>,
     unused: SegmentId,
@@ -65,6 +65,7 @@ impl Lanes {
         Self {
             queue: VecDeque::new(),
             running: 0,
+            writing: 0,
             idle: Vec::new(),
             unused,
             last_finished: Time::default(),
@@ -82,6 +83,7 @@ impl Lanes {
         let fitting = self.queue.iter().take(room).take_while(|waiting| {
             bytes += waiting.image.len();
             bytes - waiting.image.len() < BATCH_GOAL
+                && waiting.may_overdraw == self.queue[0].may_overdraw
         });
         let count = fitting.count();
         self.queue.drain(..count).collect()
@@ -139,9 +141,11 @@ impl Shelf {
         chunk: ChunkRef,
         image: Bytes,
         caching: Caching,
+        may_overdraw: bool,
     ) -> Result<(), PutRefusal> {
         let (done, outcome) = oneshot::channel();
-        self.0.lanes.borrow_mut().queue.push_back(Waiting { chunk, image, caching, done });
+        let waiting = Waiting { chunk, image, caching, may_overdraw, done };
+        self.0.lanes.borrow_mut().queue.push_back(waiting);
         self.start_lanes();
         outcome.await.unwrap_or(Err(PutRefusal::DiskFailed))
     }
@@ -169,9 +173,11 @@ impl Shelf {
     fn start_lanes(&self) {
         while let Some((site, batch)) = self.next_batch() {
             let (disk, (done, written)) = (self.0.host.disk(), oneshot::channel());
+            let (bytes, beside) = (bytes_of(&batch), self.0.lanes.borrow().writing);
+            self.0.lanes.borrow_mut().writing += bytes;
             self.0.host.run_blocking(Box::new(move || {
                 let batch = without_garbled(batch);
-                let outcome = write(&*disk, site, &batch);
+                let outcome = write(&*disk, site, &batch, beside);
                 let unwanted = outcome.as_ref().ok().map(|written| written.unwanted_pages(&batch));
                 let _ = done.send((outcome, batch));
                 // This takes 0.1 to 0.4 ms for each MiB, so the writer does not wait for it.
@@ -182,6 +188,7 @@ impl Shelf {
             let shelf = self.clone();
             self.0.host.spawn(async move {
                 let Ok((outcome, batch)) = written.await else { return };
+                shelf.0.lanes.borrow_mut().writing -= bytes;
                 let answer = shelf.finish(site, outcome);
                 for waiting in batch {
                     let _ = waiting.done.send(answer);
@@ -256,13 +263,10 @@ impl Shelf {
     }
 }
 
-fn reserve(space: Space) -> u64 {
-    RESERVE_MAX.min(space.total / RESERVE_SHARE)
-}
-
 /// Whether writers should go elsewhere, a little before their chunks would be refused.
 pub fn is_nearly_full(space: Space) -> bool {
-    space.free < reserve(space) + reserve(space).min(CHUNK_MAX as u64)
+    let reserve = reserve(space.total);
+    space.free < reserve + reserve.min(CHUNK_MAX as u64)
 }
 
 pub fn is_lack_of_room(error: &io::Error) -> bool {
@@ -287,18 +291,26 @@ fn without_garbled(batch: Vec<Waiting>) -> Vec<Waiting> {
     good
 }
 
-/// Makes the batch durable.
+fn bytes_of(batch: &[Waiting]) -> u64 {
+    batch.iter().map(|waiting| waiting.image.len() as u64).sum()
+}
+
+/// Makes the batch durable. Other lanes are writing so many bytes `beside` it.
 ///
 /// The file is opened afresh each time. That notices if it has been deleted, and Linux reports a
 /// write-back error once to each open file, so no other sync can swallow one that is ours.
-fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setback> {
+fn write(disk: &dyn Disk, site: Site, batch: &[Waiting], beside: u64) -> Result<Written, Setback> {
     let images: Vec<_> = batch.iter().map(|waiting| waiting.image.clone()).collect();
     let chunks = batch.iter().map(|waiting| waiting.chunk);
     let (chunks, tail): (Vec<_>, _) = match site {
         Site::Vacancy(place) => (chunks.map(|chunk| (chunk, place)).collect(), None),
         Site::Tail(mut tail) => {
             let space = disk.space().map_err(Setback::Failed)?;
-            if space.free < reserve(space) + images.iter().map(|it| it.len() as u64).sum::<u64>() {
+            let must_stay_free = match batch.iter().any(|waiting| waiting.may_overdraw) {
+                true => reserve(space.total) - overdraft(space.total),
+                false => reserve(space.total) + beside,
+            };
+            if space.free < must_stay_free + bytes_of(batch) {
                 return Err(Setback::Reserve);
             }
             (chunks.map(|chunk| (chunk, tail.take(chunk))).collect(), Some(tail))

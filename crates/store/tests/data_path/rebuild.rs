@@ -112,7 +112,7 @@ fn a_trio_with_a_leaving_member_takes_no_chunks_and_rebuilds_from_it() {
     farm.world.run_for(secs(1));
     let (mut chunk, data) = written[0].clone();
     chunk.id.seq += 100;
-    let request = PutChunk { chunk, epoch: 0 };
+    let request = PutChunk { chunk, epoch: 0, may_overdraw: false };
     let put = farm.admin.call_with(NodeId(0), &request, make_image(chunk, &[data]), secs(1));
     assert!(farm.world.block_on(put).unwrap().0.is_err());
     farm.world.resume(NodeId(2));

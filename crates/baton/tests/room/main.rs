@@ -1,0 +1,127 @@
+//! Programs run into a quota, or fill the cluster. What they were told must agree with what is there.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    thread,
+};
+
+use common::{Cluster, REFUSED, small::Small};
+
+const MIB: usize = 1 << 20;
+const NODES: usize = 5;
+
+fn with_quota(mib: usize) -> Cluster {
+    let cluster = Cluster::up();
+    cluster.sh(&format!("mkdir mnt/0/show; baton quota set mnt/0/show --bytes {mib}M"));
+    cluster
+}
+
+/// About 60 MiB can be stored in it.
+fn nearly_full() -> Small {
+    let cluster = Small::up(&[512; NODES]);
+    cluster.sh("mkdir mnt/0/show
+        for disk in data/*; do
+            fallocate -l $(($(df -m --output=avail $disk | tail -1) - 66))M $disk/other
+        done");
+    cluster
+}
+
+/// Writes until a `write` is refused, and checks that all the others are saved. Gives their bytes.
+fn write_until_refused(cluster: &Cluster, node: usize, appends: bool, refusal: ErrorKind) -> usize {
+    let name = format!("show/{node}");
+    let mut options = File::options();
+    options.create_new(true).write(true).append(appends);
+    let mut file = options.open(cluster.mount(node).join(&name)).unwrap();
+    // An append of this size comes in several pieces.
+    let (record, mut accepted) = (vec![7; if appends { 3 * MIB } else { 100_000 }], 0);
+    let error = loop {
+        match file.write(&record) {
+            Ok(count) => accepted += count,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.kind(), refusal, "{error}");
+    file.sync_all().expect("writes that were accepted have been refused");
+    let found = fs::read(cluster.mount((node + 1) % NODES).join(&name)).unwrap();
+    assert!(found == vec![7; accepted], "{accepted} were accepted, and {} are there", found.len());
+    accepted
+}
+
+#[test]
+fn one_writer_keeps_every_accepted_write_and_stays_within_its_quota() {
+    let cluster = with_quota(41);
+    for appends in [false, true] {
+        let accepted = write_until_refused(&cluster, 1, appends, ErrorKind::QuotaExceeded);
+        assert!((40 * MIB..=41 * MIB).contains(&accepted), "{accepted}");
+        cluster.sh("rm mnt/1/show/1");
+    }
+}
+
+#[test]
+fn writers_that_fill_the_cluster_keep_every_accepted_write() {
+    let cluster = &nearly_full();
+    thread::scope(|scope| {
+        for node in 0..NODES {
+            scope.spawn(move || {
+                write_until_refused(cluster, node, node > 2, ErrorKind::StorageFull)
+            });
+        }
+    });
+}
+
+/// With `synchronous=off`, SQLite deletes its journal once every `write` has succeeded.
+fn overload_a_database(cluster: &Cluster, rows: usize) {
+    let said = cluster.sh(&format!(
+        "sqlite3 mnt/0/show/db 'create table assets (name primary key, value)'
+        loads=0
+        while sqlite3 -bail mnt/0/show/db 'pragma synchronous=off;
+            insert into assets select randomblob(16), randomblob(900) from generate_series(1, {rows})'
+        do loads=$((loads + 1)); done
+        test $loads -gt 0
+        sqlite3 mnt/1/show/db \"pragma integrity_check; select count(*) - $loads * {rows} from assets\""
+    ));
+    assert_eq!(said, "ok\n0\n");
+}
+
+#[test]
+fn sqlite_rolls_back_the_load_that_passes_a_quota() {
+    overload_a_database(&with_quota(12), 6000);
+}
+
+#[test]
+fn sqlite_rolls_back_the_load_that_fills_the_cluster() {
+    let cluster = nearly_full();
+    overload_a_database(&cluster, 15_000);
+    cluster.sh("echo 'names and small files have a reserve' > mnt/0/note; test -s mnt/1/note");
+}
+
+#[test]
+fn a_script_that_appends_to_an_open_log_is_told_of_a_full_quota() {
+    with_quota(10).sh(&format!(
+        "{REFUSED}
+        python3 -c 'import os, time
+log = os.open(\"mnt/0/show/log\", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+for _ in range(20): os.write(log, b\"line\\n\")
+time.sleep(60)' &
+        trap \"kill $!\" EXIT
+        until [ \"$(stat -c %s mnt/1/show/log)\" = 100 ]; do sleep 0.1; done
+        dd if=/dev/zero of=mnt/1/show/frames bs=$(((10 << 20) - 100)) count=1
+        sleep 2
+        refused 'quota exceeded' bash -c 'echo done >> mnt/0/show/log'
+        test $(wc -l < mnt/1/show/log) = 20"
+    ));
+}
+
+#[test]
+fn stores_into_a_mapping_are_saved_beyond_a_quota() {
+    let cluster = with_quota(8);
+    cluster.sh("truncate -s 20M mnt/0/show/frame
+        python3 -c 'import mmap
+with open(\"mnt/0/show/frame\", \"r+b\") as file, mmap.mmap(file.fileno(), 0) as pages:
+    pages[:] = b\"A\" * len(pages)'");
+    assert!(fs::read(cluster.mount(1).join("show/frame")).unwrap() == vec![b'A'; 20 * MIB]);
+}

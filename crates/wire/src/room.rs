@@ -1,0 +1,34 @@
+//! Room for writes that have returned, and are still in a mount's buffer.
+//!
+//! Their programs are past hearing of an error, so nobody may refuse them. A mount therefore buffers only
+//! within the file's [`Allowance`], and within its share of the stores' [`overdraft`]. Any other write is
+//! committed before it returns.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Level;
+
+/// An earlier release's mounts buffer whatever room there is, so their commits have to be judged.
+pub const LEVEL: Level = Level(8);
+
+/// What the holder of a file's write token may have in its buffer, on top of what has been committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Allowance {
+    #[default]
+    Unlimited,
+    /// A quota covers the file. Stores into a mapping do not count.
+    Bytes(u64),
+    /// The shard's disks have room only for deleting things.
+    Nothing,
+}
+
+/// What chunks leave free of a disk. The metadata needs room even when the cluster is full, or nothing
+/// could be deleted.
+pub fn reserve(capacity: u64) -> u64 {
+    (capacity / 20).min(2 << 30)
+}
+
+/// The part of the reserve that buffered writes may take.
+pub fn overdraft(capacity: u64) -> u64 {
+    reserve(capacity) / 4
+}
