@@ -179,6 +179,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             let supervisor = successor::supervisor(args, &text, node.owner)?;
             io::Result::Ok(baton_fuse::Options {
                 mountpoint,
+                data_dir: std::path::absolute(&config.data_dir)?,
                 snapshots: config.snapshots.clone(),
                 restrictions: config.mount_options,
                 // The service has not started if only its predecessor has.

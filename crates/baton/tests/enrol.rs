@@ -79,13 +79,22 @@ fn transient_mounts_come_and_go_on_one_invitation_until_it_is_revoked() {
         test "$(listed)" = 1000001
         grep rendered 7/mnt/frame
         fails 'has been forgotten; run' baton node --config 6/node.toml
-        come 6; start 6; await grep rendered 6/mnt/frame
+        come 6; start 6; leaver=$!; await grep rendered 6/mnt/frame
         test "$(listed)" = '1000001 1000002'
 
         baton drain 1000001 -c 1
         await grep -q 'has been forgotten' 7/log
         fails 'Input/output error' touch 7/mnt/late
         test "$(ls 6/mnt)" = frame
+
+        # A job that had a lock on the machine's last mount must not overwrite the lock's next holder.
+        mkfifo locked go
+        (exec 9>6/mnt/lock; flock 9; echo >locked; read <go
+         fails 'Input/output error' cp token 6/mnt/frame) & job=$!
+        read <locked; umount -il 6/mnt; kill $leaver; wait $leaver
+        come 6; start 6; await grep rendered 6/mnt/frame
+        echo >go; wait $job
+        grep rendered 6/mnt/frame
 
         # An ordinary invitation works beside it, and gives an ordinary number.
         baton invite -c 1/node.toml --workstations >mounting 2>&1 & await grep -Eq '[0-9a-f]{{64}}' mounting

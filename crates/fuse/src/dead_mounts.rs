@@ -10,6 +10,7 @@ mod estate;
 
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::{Arc, mpsc},
     thread,
@@ -30,6 +31,7 @@ use rustix::{
     fs::{Advice, Mode, OFlags, fadvise},
     process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::descent;
 
@@ -41,14 +43,21 @@ const SEARCHERS_MAX: usize = 16;
 /// How often a search starts again for the sake of processes that were born during it.
 const SEARCHES_MAX: usize = 8;
 
-/// Names a node, of any cluster, at one mount point, since the machine last started. It has only
-/// one live mount there.
-pub fn owner(node: u64, path: &Path) -> u64 {
-    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    xxhash_rust::xxh3::xxh3_64_with_seed(
-        &[&boot, path.as_os_str().as_encoded_bytes()].concat(),
-        node,
-    )
+/// Names a node, of any cluster, at one mount point, since the machine last started. It has only one live
+/// mount there. Either name will do: a node can get a new certificate, or start in a new container.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Owner([u64; 2]);
+
+impl Owner {
+    /// Only one node runs with a certificate, or with a data directory.
+    pub fn new(certificate: u64, data_dir: &Path, mountpoint: &Path) -> Self {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let place = [&boot, mountpoint.as_os_str().as_encoded_bytes()].concat();
+        let home = fs::metadata("/proc/self/ns/mnt").map_or(certificate, |namespace| {
+            xxh3_64_with_seed(data_dir.as_os_str().as_encoded_bytes(), namespace.ino())
+        });
+        Self([certificate, home].map(|node| xxh3_64_with_seed(&place, node)))
+    }
 }
 
 /// Fails every call on the mount at this path, if there is one, and ends its pages.
@@ -61,7 +70,7 @@ fn end(path: &Path) -> io::Result<()> {
 }
 
 /// Mounts in place of the dead mounts at this path, or on top of those that must stay.
-pub fn replace(path: &Path, owner: u64, manner: mount::Manner) -> io::Result<(Device, Features)> {
+pub fn replace(path: &Path, owner: Owner, manner: mount::Manner) -> io::Result<(Device, Features)> {
     end(path)?;
     for dead in DeadMount::detached(&mount::connections_at(path)?, owner) {
         end_pages(dead, ())?;
@@ -91,7 +100,7 @@ pub struct DeadMount {
     connection: u32,
     /// Its node and its incarnation, if it has been unmounted. Its number then passes to any other
     /// file system as soon as nothing uses it.
-    detached: Option<(u64, u64)>,
+    detached: Option<(Owner, u64)>,
 }
 
 impl DeadMount {
@@ -100,7 +109,7 @@ impl DeadMount {
     }
 
     /// The node's mounts that are on record, and not among those at its mount point.
-    fn detached(stack: &[u32], owner: u64) -> impl Iterator<Item = Self> {
+    fn detached(stack: &[u32], owner: Owner) -> impl Iterator<Item = Self> {
         let signed = Estate::signed_by(owner).into_iter().filter(|it| !stack.contains(&it.0));
         signed.map(move |(connection, id)| Self { connection, detached: Some((owner, id)) })
     }
@@ -132,7 +141,7 @@ pub struct DeadLocks {
 impl DeadLocks {
     /// `stack` has the connections at the node's mount point, from the live one down. That one can
     /// be there twice, if it has been bound to itself.
-    pub fn all(stack: &[u32], owner: u64) -> Vec<Self> {
+    pub fn all(stack: &[u32], owner: Owner) -> Vec<Self> {
         let beneath = stack.iter().filter(|it| **it != stack[0]).map(|it| DeadMount::attached(*it));
         // Before Linux 6.5 the last dead mount stays even if it had no locks.
         let beneath = beneath.map(Self::of).filter(|it| !it.are_none());

@@ -32,7 +32,7 @@ use futures::{
 use rustix::process::{getegid, geteuid};
 
 use crate::{
-    dead_mounts::{self, Estate},
+    dead_mounts::{self, Estate, Owner},
     descent,
     handover::Handover,
     link::Link,
@@ -59,6 +59,8 @@ const LEAVE_LIMIT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Options {
     pub mountpoint: PathBuf,
+    /// The node's, as an absolute path.
+    pub data_dir: PathBuf,
     /// Where to show the snapshots, if anywhere.
     pub snapshots: Option<PathBuf>,
     pub restrictions: Restrictions,
@@ -75,6 +77,12 @@ pub struct Options {
     pub expects_umount: bool,
     /// The kernel may keep an access control list beside a lifetime of attributes.
     pub caches_lists: bool,
+}
+
+impl Options {
+    fn owner(&self, mountpoint: &Path) -> Owner {
+        Owner::new(self.supervisor.owner, &self.data_dir, mountpoint)
+    }
 }
 
 /// What the node may ask of its mount. An order is carried out when its sender hears back.
@@ -101,7 +109,7 @@ pub async fn serve(
     mut orders: Receiver<Order>,
 ) -> io::Result<()> {
     let mountpoint = mount::resolve(&options.mountpoint)?;
-    let estate = Estate::last_of(dead_mounts::owner(options.supervisor.owner, &mountpoint));
+    let estate = Estate::last_of(options.owner(&mountpoint));
     descent::watch(estate.and_then(|it| it.births()).as_deref());
     let Options { only_inherit, on_mounted, .. } = options;
     let (snapshots, restrictions) = (options.snapshots.take(), options.restrictions);
@@ -218,7 +226,7 @@ impl Makings {
         if self.client.limits().is_read_only {
             self.options.restrictions = self.options.restrictions.and_read_only();
         }
-        let owner = dead_mounts::owner(self.options.supervisor.owner, &self.mountpoint);
+        let owner = self.options.owner(&self.mountpoint);
         // Below this level the mount may yet be handed to a release that knows only FUSE's own root.
         let may_descend = self.host.level().get() >= Level(7);
         let manner = mount::Manner { restrictions: self.options.restrictions, may_descend };
@@ -294,7 +302,7 @@ impl Makings {
     fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> io::Result<Mount> {
         let Self { client, link, mountpoint, options, gate, .. } = self;
         let stack = mount::connections_at(&mountpoint)?;
-        let owner = dead_mounts::owner(options.supervisor.owner, &mountpoint);
+        let owner = options.owner(&mountpoint);
         let holders = Holders::new(&stack, owner, connection.device());
         let gatekeeper = Gatekeeper::start(&caches, gate)?;
         let filesystem = Filesystem::new(client.clone(), caches.clone(), holders, gatekeeper);

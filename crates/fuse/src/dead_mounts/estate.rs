@@ -14,7 +14,7 @@ use std::{
 use baton_host::Set;
 use rustix::process::geteuid;
 
-use super::Claim;
+use super::{Claim, Owner};
 
 const PURGED: &str = "purged";
 /// The record was lost while the mount lived, so it may lack some claims.
@@ -30,13 +30,15 @@ impl Estate {
     }
 
     /// The connections and incarnations of the node's mounts that are on record.
-    pub fn signed_by(owner: u64) -> Vec<(u32, u64)> {
+    pub fn signed_by(owner: Owner) -> Vec<(u32, u64)> {
         let names = |dir| {
             let entries = fs::read_dir(dir).into_iter().flatten().flatten();
             entries.filter_map(|entry| entry.file_name().into_string().ok())
         };
         let signed = |connection: u32| {
-            let id = |name: String| name.strip_prefix(&signature(owner))?.parse().ok();
+            let id = |name: String| {
+                signatures(owner).iter().find_map(|it| name.strip_prefix(it))?.parse().ok()
+            };
             Some((connection, names(Self::of(connection).0).find_map(id)?))
         };
         let connections = names(estates()).filter(|_| are_ours());
@@ -45,15 +47,15 @@ impl Estate {
 
     /// Lets the node find the record even after the mount has been unmounted. If somebody has
     /// removed the record, this begins one that assumes the worst.
-    pub fn sign(&self, owner: u64, id: u64) -> io::Result<()> {
-        if are_ours() && self.signature_file(owner, id).exists() {
+    pub fn sign(&self, owner: Owner, id: u64) -> io::Result<()> {
+        if are_ours() && self.signature_files(owner, id).iter().all(|it| it.exists()) {
             return Ok(());
         }
         if !are_ours() || !self.0.exists() {
             self.create()?;
             fs::write(self.0.join(INCOMPLETE), "")?;
         }
-        fs::write(self.signature_file(owner, id), "")
+        self.signature_files(owner, id).iter().try_for_each(|it| fs::write(it, ""))
     }
 
     fn create(&self) -> io::Result<()> {
@@ -67,12 +69,12 @@ impl Estate {
     }
 
     /// This does no harm if the record is by now another mount's.
-    pub fn unsign(&self, owner: u64, id: u64) {
-        let _at_worst_it_is_found_again = fs::remove_file(self.signature_file(owner, id));
+    pub fn unsign(&self, owner: Owner, id: u64) {
+        let _at_worst_it_is_found_again = self.signature_files(owner, id).map(fs::remove_file);
     }
 
-    fn signature_file(&self, owner: u64, id: u64) -> PathBuf {
-        self.0.join(format!("{}{id}", signature(owner)))
+    fn signature_files(&self, owner: Owner, id: u64) -> [PathBuf; 2] {
+        signatures(owner).map(|it| self.0.join(format!("{it}{id}")))
     }
 
     /// Replaces the record of an earlier mount that had this number.
@@ -113,7 +115,7 @@ impl Estate {
     }
 
     /// That of the node's latest mount.
-    pub fn last_of(owner: u64) -> Option<Self> {
+    pub fn last_of(owner: Owner) -> Option<Self> {
         Self::signed_by(owner).into_iter().max_by_key(|it| it.1).map(|it| Self::of(it.0))
     }
 
@@ -140,6 +142,6 @@ fn are_ours() -> bool {
     user.is_root() || fs::symlink_metadata(estates()).is_ok_and(|it| it.uid() == user.as_raw())
 }
 
-fn signature(owner: u64) -> String {
-    format!("{SIGNATURE}{owner:016x}-")
+fn signatures(owner: Owner) -> [String; 2] {
+    owner.0.map(|name| format!("{SIGNATURE}{name:016x}-"))
 }

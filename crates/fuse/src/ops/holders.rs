@@ -42,7 +42,7 @@ use rustix::process::geteuid;
 
 use super::{Filesystem, Result};
 use crate::{
-    dead_mounts::{Claim, DeadLocks, DeadMount, Estate},
+    dead_mounts::{Claim, DeadLocks, DeadMount, Estate, Owner},
     descent::{self, Group, Pedigree},
 };
 
@@ -55,7 +55,7 @@ pub struct Holders {
     pub(super) connection: u32,
     pub estate: Estate,
     /// The node and this mount's incarnation, by which the estate is found once it is unmounted.
-    signature: Option<(u64, u64)>,
+    signature: Option<(Owner, u64)>,
     /// What the estate has on record, by handle.
     noted: RefCell<Map<u64, Vec<Claim>>>,
     /// The locks of this node's dead mounts, for as long as anyone may believe in them.
@@ -74,7 +74,7 @@ pub struct Holders {
 
 impl Holders {
     /// `stack` has the connections at the mount point, from this mount's down.
-    pub fn new(stack: &[u32], owner: u64, device: Arc<Device>) -> Self {
+    pub fn new(stack: &[u32], owner: Owner, device: Arc<Device>) -> Self {
         let (connection, (search, cleared, jobs, sharers)) =
             (stack.first().map_or(0, |it| *it), Default::default());
         let estate = Estate::of(connection);
