@@ -9,7 +9,7 @@ mod writers;
 use std::ops::Range;
 
 use baton_fuse_proto::request::UNKNOWN_THREAD;
-use baton_host::{Map, Time};
+use baton_host::{Map, Set, Time};
 use baton_wire::Ino;
 
 use self::writers::Writers;
@@ -26,6 +26,8 @@ pub struct Doubts {
     writers: Map<Ino, Writers>,
     /// For each thread that has been answered since a file was doubted, the least that its size was then.
     callers: Map<Ino, Map<u32, u64>>,
+    /// The files for whose sake the gate stays shut after their doubts have ended.
+    guarded: Set<Ino>,
 }
 
 struct Doubt {
@@ -61,6 +63,22 @@ impl Caches {
             }
         }
         self.doubts_changed.notify();
+    }
+
+    /// Keeps the gate shut for a doubted file whose reader has lost its lock. The next holder may shorten the file,
+    /// and a `sendfile` at that end would ask nothing. A file that was empty has no earlier end.
+    pub fn guard_end(&self, ino: Ino) {
+        let mut doubts = self.doubts.borrow_mut();
+        if doubts.files.get(&ino).is_some_and(|doubt| doubt.sizes.1 > 0) {
+            doubts.guarded.insert(ino);
+            self.watch.borrow().keep_gate_shut(true);
+        }
+    }
+
+    pub fn guard_only(&self, needs_it: impl Fn(Ino) -> bool) {
+        let guarded = &mut self.doubts.borrow_mut().guarded;
+        guarded.retain(|ino| needs_it(*ino));
+        self.watch.borrow().keep_gate_shut(!guarded.is_empty());
     }
 
     /// A refresh that began then has succeeded.

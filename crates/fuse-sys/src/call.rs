@@ -100,6 +100,11 @@ impl Call {
         Some(Write { flags, length })
     }
 
+    /// Whether it moves bytes from one descriptor to another.
+    pub fn splices(self) -> bool {
+        self.as_write().is_some_and(|write| write.length == Length::Unknown)
+    }
+
     /// Where the call finds what it writes.
     pub fn source(self) -> Option<Target> {
         let Self(_, [_, address, ..]) = self;
@@ -143,7 +148,7 @@ impl Call {
             }
             libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => first,
             // That leaves `sendfile`.
-            _ if self.as_write()?.length == Length::Unknown => second,
+            _ if self.splices() => second,
             _ => return None,
         };
         Some(fd as RawFd)

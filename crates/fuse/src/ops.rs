@@ -192,6 +192,7 @@ impl Filesystem {
                     filesystem.let_go_of_gate_if_detached();
                 }
                 caches.tidy();
+                caches.guard_only(|ino| filesystem.is_read_under_lost_lock(ino));
                 filesystem.tend_witness().await;
                 filesystem.refusals.sweep(caches.host.now());
                 filesystem.turns.retain(|thread| filesystem.refusals.may_be_last_try(thread));

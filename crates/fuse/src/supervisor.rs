@@ -142,7 +142,8 @@ fn watch_over(
         // Before any work, so that a stop in the middle of that is ended too.
         let ends = [sure_until, heard_until].into_iter().filter(|end| *end > now);
         alarm.set(ends.fold(next_look, Time::min));
-        warden.set_open(is_sure && table.daemon.load(SeqCst) != 0);
+        let may_open = table.daemon.load(SeqCst) != 0 && table.gate_stays_shut.load(SeqCst) == 0;
+        warden.set_open(is_sure && may_open);
         table.is_gate_open.store(warden.is_open().into(), SeqCst);
         let has_just_lapsed =
             heard_until <= now && purged_for.replace(heard_until) != Some(heard_until);

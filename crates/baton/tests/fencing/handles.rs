@@ -2,16 +2,17 @@
 
 use std::{
     fs::{self, File},
-    io::Read,
+    io::{Read, Write},
     os::unix::fs::FileExt,
-    process::{Command, Stdio},
+    path::Path,
+    process::{Child, Command, Stdio},
     thread,
     time::Duration,
 };
 
 use crate::{
     SOON,
-    common::within,
+    common::{is_linux_before, within},
     farm::Farm,
     rig::{Mapping, end_lease, is_eio, open},
 };
@@ -54,27 +55,68 @@ fn a_fenced_mappings_stores_are_neither_saved_nor_served_through_another_descrip
     assert_eq!(&within(SOON, || other.load().ok()), b"new");
 }
 
+/// A program that has a shared lock on the file, as `old`. It is a process of its own, or the test could open
+/// nothing once that lock is lost.
+struct LockedReader(Child);
+
+impl LockedReader {
+    fn start(path: &Path) -> Self {
+        let program = "import errno, fcntl, os, struct, sys
+old, sink = os.open(sys.argv[1], os.O_RDONLY), os.pipe()[1]
+fcntl.fcntl(old, fcntl.F_OFD_SETLK, struct.pack('hhqqq', fcntl.F_RDLCK, 0, 0, 0, 0))
+print(flush=True)
+for call in sys.stdin:
+    try: print(eval(call))
+    except OSError as error: print(errno.errorcode[error.errno])";
+        let mut command = Command::new("python3");
+        command.args(["-c", program]).arg(path).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        Self(child)
+    }
+
+    /// What each of these calls gives.
+    fn finish(mut self, calls: &[&str]) -> Vec<String> {
+        self.0.stdin.as_mut().unwrap().write_all(calls.join("\n").as_bytes()).unwrap();
+        let said = String::from_utf8(self.0.wait_with_output().unwrap().stdout).unwrap();
+        said.lines().map(String::from).collect()
+    }
+}
+
 #[test]
 fn a_reader_that_has_lost_its_lock_cannot_read_on_from_anothers_pages() {
     let farm = Farm::up();
     let [here, there] = [0, 1].map(|node| farm.mount(node).join("table"));
     fs::write(&there, "old").unwrap();
     thread::sleep(QUIET_AFTER);
-    // It is a process of its own, or the other reader could not open the file.
-    let program = "import errno, fcntl, os, struct, sys
-old = os.open(sys.argv[1], os.O_RDONLY)
-fcntl.fcntl(old, fcntl.F_OFD_SETLK, struct.pack('hhqqq', fcntl.F_RDLCK, 0, 0, 0, 0))
-print(flush=True); sys.stdin.read()
-try: print(os.pread(old, 3, 0))
-except OSError as error: print(errno.errorcode[error.errno])";
-    let mut old = Command::new("python3");
-    old.args(["-c", program]).arg(&here).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut old = old.spawn().unwrap();
-    old.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let old = LockedReader::start(&here);
     end_lease(&farm);
     open(&there).write_all_at(b"new", 0).unwrap();
     thread::sleep(QUIET_AFTER);
 
     assert_eq!(fs::read(&here).unwrap(), b"new");
-    assert_eq!(String::from_utf8_lossy(&old.wait_with_output().unwrap().stdout), "EIO\n");
+    assert_eq!(old.finish(&["os.pread(old, 3, 0)"]), ["EIO"]);
+}
+
+#[test]
+fn a_reader_that_has_lost_its_lock_is_not_given_the_next_holders_end_of_file() {
+    let farm = Farm::up();
+    let [here, there] = [0, 1].map(|node| farm.mount(node));
+    fs::write(there.join("list"), [1; 1000]).unwrap();
+    fs::write(there.join("empty"), "").unwrap();
+    thread::sleep(QUIET_AFTER);
+    let [list, empty] = ["list", "empty"].map(|name| LockedReader::start(&here.join(name)));
+    end_lease(&farm);
+    fs::write(there.join("list"), "new").unwrap();
+    thread::sleep(QUIET_AFTER);
+    // Attributes that are in demand would get a lifetime.
+    for _ in 0..100 {
+        assert_eq!(fs::read(here.join("list")).unwrap(), b"new");
+        assert_eq!(fs::read(here.join("empty")).unwrap(), b"");
+    }
+
+    let at_gate = if is_linux_before([6, 14]) { "EPERM" } else { "EIO" };
+    let calls = ["os.pread(old, 9, 500)", "os.sendfile(sink, old, 500, 9)"];
+    assert_eq!(list.finish(&calls), ["EIO", at_gate]);
+    assert_eq!(empty.finish(&["os.read(old, 1)"]), ["EIO"]);
 }

@@ -118,6 +118,10 @@ impl Watch {
         self.shared.table().has_waiters_in_hand.store(has_any.into(), SeqCst);
     }
 
+    pub fn keep_gate_shut(&self, stays_shut: bool) {
+        self.shared.table().gate_stays_shut.store(stays_shut.into(), SeqCst);
+    }
+
     pub fn is_gate_open(&self) -> bool {
         self.shared.table().is_gate_open.load(SeqCst) != 0
     }

@@ -90,6 +90,8 @@ impl Filesystem {
             let attr = self.attr_for(request, need).await?;
             if !self.await_name(request).await && !must_wait() {
                 if need == Need::Pages {
+                    // A read at or beyond the size sends no other request.
+                    self.check_unfenced(request.ino, args.handle)?;
                     self.caches.note_reader(request.ino, request.pid);
                 }
                 return self.answer_with_attr(request, attr, errand);

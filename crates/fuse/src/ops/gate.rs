@@ -21,6 +21,7 @@ use baton_fuse_proto::{
     request::{Op, Request, UNKNOWN_THREAD},
 };
 use baton_fuse_sys::{
+    call::Call,
     caller,
     gate::{self, Gate, Waiter},
     mount,
@@ -209,13 +210,24 @@ impl Filesystem {
         }
     }
 
+    /// The gate does not say through which descriptor a call reads. But a splice needs pages, and while one
+    /// descriptor is fenced the others get none either.
+    async fn check_splice(&self, ino: Ino, thread: u32) -> Result {
+        if self.is_read_under_lost_lock(ino)
+            && Call::of(self.host(), thread).await.is_some_and(Call::splices)
+        {
+            return self.check_pages(ino);
+        }
+        Ok(())
+    }
+
     async fn judge(self: &Rc<Self>, ino: Ino, thread: u32) -> Result {
         let caught_up = async {
             while self.caches.may_be_behind(ino) {
                 self.client.await_contact().await?;
                 self.catch_up_with(ino).await?;
             }
-            Result::Ok(())
+            self.check_splice(ino, thread).await
         };
         let verdict = match caught_up.await {
             Ok(()) => self.check_copy(ino, thread).await,

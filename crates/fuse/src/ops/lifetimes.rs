@@ -23,6 +23,7 @@ impl Filesystem {
         let may_keep = self.gatekeeper.iter().all(Gatekeeper::is_up)
             && !self.refusals.expects_second_try_at(attr.ino)
             && self.caches.may_keep(node, attr)
+            && !self.has_fenced_pages(attr.ino)
             && (attr.kind != Kind::Dir || self.holds_path_to(node));
         may_keep.then_some(until)
     }
