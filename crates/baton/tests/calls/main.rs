@@ -7,6 +7,7 @@ mod common;
 mod credentials;
 mod dead_writers;
 mod fsyncs;
+mod lock_queries;
 mod locked_writes;
 mod opens;
 mod pins;

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{Kind, Lock, Name},
+    fs::{Kind, Lock, LockMode, Name},
     shard::{Answer, Ask, Detail, PAGE_ENTRIES, Query, Refusal, SMALL_DIRECTORY},
     token::{Stamp, Token},
 };
@@ -180,8 +180,11 @@ impl Leader {
     }
 
     fn test_lock(&self, session: SessionId, ino: Ino, lock: Lock) -> Detail {
-        let locks = self.records().locks(ino);
-        Detail::Conflict(locks.obstacle(&Claim { session, lock }).map(|held| {
+        let (locks, claim) = (self.records().locks(ino), Claim { session, lock });
+        // That is how `F_OFD_GETLK` asks for its own.
+        let found =
+            if lock.mode == LockMode::Unlock { locks.own(&claim) } else { locks.obstacle(&claim) };
+        Detail::Conflict(found.map(|held| {
             let pid = if held.session.node == session.node { held.lock.pid } else { 0 };
             (held.session, Lock { pid, ..held.lock })
         }))

@@ -78,6 +78,11 @@ impl Locks {
         self.held.iter().find(|held| held.conflicts(claim))
     }
 
+    /// The owner's own lock in that range.
+    pub fn own(&self, claim: &Claim) -> Option<&Claim> {
+        self.held.iter().find(|held| held.same_owner(claim) && held.overlaps(claim))
+    }
+
     pub fn waiter(&self, ticket: u64) -> Option<&Claim> {
         self.waiting.iter().find(|waiter| waiter.ticket == ticket).map(|waiter| &waiter.claim)
     }
