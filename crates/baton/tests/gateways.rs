@@ -45,8 +45,8 @@ fn the_tree_is_an_overlays_lower_layer_and_is_refused_as_its_upper_one() {
     "#);
 }
 
-#[test]
-fn the_samba_recipe_shares_data_owners_and_locks_with_other_nodes() {
+/// Runs a script beside a gateway on node 0. Its function `smb` runs `smbclient`'s commands.
+fn with_samba(script: &str) {
     let cluster = Cluster::up();
     let dir = cluster.dir().display();
     // No other cluster has this address, so nobody takes the port meanwhile.
@@ -72,7 +72,15 @@ fn the_samba_recipe_shares_data_owners_and_locks_with_other_nodes() {
         trap "kill $!; wait $! || true" EXIT
         smb() {{ smbclient //{host}/farm -s smb.conf -p {port} -U tests%secret -c "$1" 2>&1; }}
         until smb ls; do kill -0 $!; sleep 0.1; done
+        {script}"#,
+        smbd = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/samba/usr/sbin/smbd"),
+    ));
+}
 
+#[test]
+fn the_samba_recipe_shares_data_owners_and_locks_with_other_nodes() {
+    with_samba(
+        r#"
         head -c 3M /dev/urandom >plate; smb 'put plate shot/new; rename shot/new shot/plate'
         cmp plate mnt/2/shot/plate; [ $(stat -c %U mnt/2/shot/plate) = tests ]
         echo graded >>mnt/3/shot/plate; smb 'get SHOT/Plate back'; cmp back mnt/3/shot/plate
@@ -80,11 +88,33 @@ fn the_samba_recipe_shares_data_owners_and_locks_with_other_nodes() {
 
         coproc python3 -uc 'import fcntl
 plate = open("mnt/4/shot/plate", "r+"); fcntl.lockf(plate, fcntl.LOCK_EX); print(); input()'
-        holder=$!; read <&${{COPROC[0]}}
-        [[ $(smb 'get shot/plate back') = *LOCK_CONFLICT* ]]
-        echo >&${{COPROC[1]}}; wait $holder
+        holder=$!; read <&${COPROC[0]}
+        [[ $(smb 'get shot/plate refused') = *LOCK_CONFLICT* ]]
+        [[ $(smb 'put plate shot/plate') = *NT_STATUS_* ]]; cmp back mnt/3/shot/plate
+        echo >&${COPROC[1]}; wait $holder
         smb 'get shot/plate back'; cmp back mnt/3/shot/plate
+        smb 'put plate shot/plate'; cmp plate mnt/3/shot/plate
         "#,
-        smbd = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/samba/usr/sbin/smbd"),
-    ));
+    );
+}
+
+/// A real server seldom loses this race, so a program of its name makes its calls.
+#[test]
+fn samba_does_not_read_half_of_an_update_that_was_locked_after_its_test() {
+    Cluster::up().sh(r#"
+        echo -n aa >mnt/1/scene; sleep 6; cat mnt/0/scene
+        python3 -c 'import errno, fcntl, os, struct
+with open("/proc/self/comm", "w") as name: name.write("smbd")
+whole = lambda kind: struct.pack("hhqqq", kind, 0, 0, 0, 0)
+served, updated = os.open("mnt/0/scene", os.O_RDONLY), os.open("mnt/2/scene", os.O_WRONLY)
+assert fcntl.fcntl(served, fcntl.F_OFD_GETLK, whole(fcntl.F_RDLCK)) == whole(fcntl.F_UNLCK)
+fcntl.lockf(updated, fcntl.LOCK_EX); os.pwrite(updated, b"b", 0)
+try: assert False, os.pread(served, 2, 0)
+except OSError as error: assert error.errno == errno.ETXTBSY, error
+os.pwrite(updated, b"b", 1); fcntl.lockf(updated, fcntl.LOCK_UN)
+assert os.pread(served, 2, 0) == b"bb"
+
+own = os.open("mnt/0/scene", os.O_RDWR); fcntl.fcntl(own, fcntl.F_OFD_SETLK, whole(fcntl.F_WRLCK))
+os.ftruncate(own, 1); assert os.pread(own, 2, 0) == b"b"'
+    "#);
 }

@@ -208,6 +208,15 @@ impl Client {
         file.is_some_and(|it| it.locks.borrow().has_any_through(handle))
     }
 
+    pub fn range_owners_through(&self, handle: Handle) -> Vec<u64> {
+        let Some(file) = self.0.files.borrow().file_of(handle) else { return Vec::new() };
+        let locks = file.locks.borrow();
+        let owners = locks.by_owner.iter().filter(|(_, held)| held.handle == handle);
+        owners
+            .filter_map(|(&(family, owner), _)| (family == LockFamily::Range).then_some(owner))
+            .collect()
+    }
+
     /// A lock that would stand in the way of this one.
     ///
     /// Its holder may have closed the file already, with the unlock still on its way. So a lock is

@@ -206,6 +206,11 @@ pub fn control_groups(thread: u32) -> Option<String> {
     read(thread, "cgroup").filter(|list| list.len() < HEAD_LEN)
 }
 
+/// Newer releases of its server add the client's address to the name.
+pub fn is_samba(thread: u32) -> bool {
+    read(thread, "comm").is_some_and(|name| name.starts_with("smbd"))
+}
+
 pub fn is_named(thread: u32, name: &str) -> bool {
     read(thread, "comm").is_some_and(|it| it.trim_end() == name)
 }

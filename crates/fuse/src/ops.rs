@@ -28,12 +28,16 @@ mod programs;
 mod read;
 mod rights;
 mod rollback;
+mod samba;
 mod truncation;
 mod turns;
 mod workplaces;
 mod write;
 
-use std::{cell::RefCell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 pub use attrs::{WARMING, WARMING_LASTS, stores_xattr};
 use baton_client::{Client, Handle};
@@ -72,6 +76,7 @@ pub struct Filesystem {
     /// The first and last byte of each lock that has been asked of the client, likewise.
     lock_ranges: RefCell<Map<u64, (u64, u64)>>,
     page_reads: locks::PageReads,
+    serves_samba: Cell<bool>,
     uses: programs::Uses,
     catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
     /// Only a trial node can be without one.
@@ -119,6 +124,7 @@ impl Filesystem {
             lock_waiters,
             lock_ranges: RefCell::default(),
             page_reads,
+            serves_samba: Cell::new(false),
             uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,

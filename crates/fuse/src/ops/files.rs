@@ -105,7 +105,7 @@ impl Filesystem {
         handle: Handle,
         flags: OpenFlags,
     ) -> abi::OpenOut {
-        let direct = self.goes_direct(attr, flags);
+        let direct = self.goes_direct(attr, flags) || self.must_see_reads(request);
         self.caches.door.hold();
         let file = OpenFile {
             flags,

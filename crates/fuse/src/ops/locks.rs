@@ -107,6 +107,7 @@ impl Filesystem {
         args: &abi::LockIn,
     ) -> Result {
         let lock = self.as_meant(request, convert::lock(args)?).await?;
+        self.note_lock_test(request);
         let conflict = self.client.test_lock(Handle(args.handle), lock).await?;
         self.answer(request, &convert::lock_out(conflict))
     }

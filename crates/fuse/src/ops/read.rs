@@ -37,7 +37,7 @@ impl Filesystem {
                 parts => (parts?, false),
             }
         } else {
-            self.guard_buffer(request, self.read_direct(request.ino, args)).await?
+            self.guard_buffer(request, self.read_unless_locked(request, args)).await?
         };
         let len = parts.iter().map(Bytes::len).sum::<usize>();
         self.activity.borrow_mut().bytes_read += len as u64;
@@ -57,7 +57,7 @@ impl Filesystem {
         Ok(())
     }
 
-    async fn read_direct(&self, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+    pub(super) async fn read_direct(&self, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
         let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
         let len = parts.iter().map(Bytes::len).sum::<usize>();
         if len > 0 {

@@ -38,7 +38,8 @@ impl Filesystem {
         }
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
-        let (own, unsettled) = self.truncate(ino, set).await?;
+        let (own, unsettled) =
+            self.truncate_unless_locked(request, args, self.truncate(ino, set)).await?;
         if unsettled.is_watched() && !self.is_settled_later(request, args).await {
             // Other nodes' refreshes wait for their reads, and those for the write token.
             hold = None;
