@@ -2,8 +2,8 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::Result;
-use baton_fsck::{Options, Problem, Progress, Report};
+use anyhow::{Result, ensure};
+use baton_fsck::{Options, Problem, Progress, Removals, Report};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 
 use crate::admin::{Admin, Target};
@@ -17,7 +17,8 @@ const UNCHECKED: u8 = 2;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Exit status: 0 if all is well, 1 if anything is wrong or was just mended, 2 if the check could not
-be made, or if --lost cannot tell about some files because their nodes do not answer.
+be made, or if --lost cannot tell about some files because their nodes do not answer or are still
+handing them over. --removed gives 1 until lost+found/to-restore has been deleted.
 
 Examples:
   baton fsck --quick
@@ -43,12 +44,18 @@ pub struct Args {
     /// After `baton recover`: mend names and link counts, and list every file affected
     #[arg(long, conflicts_with = "lost")]
     repair: bool,
+    /// Check nothing, and print the paths that repairs have removed, from lost+found/to-restore
+    #[arg(long, conflicts_with_all = ["quick", "wait", "lost", "repair", "json"])]
+    removed: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    if args.removed {
+        return Ok(list_removed(&args.target));
+    }
     let mut repaired = Vec::new();
     let mut report = match args.target.run(async |admin| check(&admin, args, &mut repaired).await) {
         Ok(report) => report,
@@ -66,9 +73,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         println!("{json:#}");
     } else if args.lost {
         for problem in &report.problems {
-            if let Problem::LostData { path, .. } | Problem::DanglingName { path, .. } = problem {
+            if let Problem::LostData { path, .. } | Problem::DanglingName { path, .. } = problem
+                // A file that has been deleted is kept for a while, under no name.
+                && path.starts_with("./")
+            {
                 println!("{path}");
             }
+        }
+        if report.problems.iter().any(|it| matches!(it, Problem::LostFromSnapshots { .. })) {
+            eprintln!("baton: some data that only snapshots have is lost; see `baton fsck`.");
         }
         if report.problems.iter().any(|it| matches!(it, Problem::FewCopies { copies: 0, .. })) {
             eprintln!(
@@ -79,7 +92,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if let count @ 1.. = report.problems.iter().filter(is_unknown).count() {
             eprintln!(
                 "baton: {count} more files cannot be read, but may be whole on nodes that do not \
-                 answer. Start those, or if they are gone for good, run `baton write-off`."
+                 answer, or are still handing them over. Start those and wait, or if they are gone \
+                 for good, run `baton write-off`."
             );
             return Ok(ExitCode::from(UNCHECKED));
         }
@@ -87,6 +101,25 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         print(&report, if args.repair { usize::MAX } else { PROBLEMS_SHOWN });
     }
     Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::from(DAMAGED) })
+}
+
+fn list_removed(target: &Target) -> ExitCode {
+    match target.run(async |admin| Ok(baton_fsck::removals(&admin.rpc, &admin.council).await?)) {
+        Ok(Removals { records, .. }) if records.is_empty() => ExitCode::SUCCESS,
+        Ok(Removals { records, paths }) => {
+            paths.iter().for_each(|path| println!("{path}"));
+            eprintln!(
+                "baton: since a repair, the tree may lack what its backup has. Restore that as the \
+                 runbook says, and then delete {}.",
+                records.join(" and ")
+            );
+            ExitCode::from(DAMAGED)
+        }
+        Err(error) => {
+            eprintln!("baton: cannot tell what has been removed: {error:#}");
+            ExitCode::from(UNCHECKED)
+        }
+    }
 }
 
 async fn check(admin: &Admin, args: &Args, repaired: &mut Vec<Problem>) -> Result<Report> {
@@ -106,6 +139,10 @@ async fn check(admin: &Admin, args: &Args, repaired: &mut Vec<Problem>) -> Resul
             repaired.push(problem);
         };
         baton_fsck::repair(&admin.rpc, &admin.council, &show, &mut list).await?;
+        ensure!(
+            !admin.map().await?.awaits_repair(),
+            "the repair has not finished, since the tree keeps changing; stop the jobs, and run it again"
+        );
     }
     let deadline = host.now() + Duration::from_secs(args.wait);
     loop {

@@ -260,7 +260,8 @@ fn advice(status: &Status) -> Vec<String> {
         }),
         (status.stranded_trios.is_empty() && !status.lost_trios.is_empty()).then(|| {
             "If a node has lately started on an empty disk, its old one may have good copies: put \
-             that back. Otherwise `baton fsck --lost` lists the damaged files. Restore or delete them."
+             that back. Otherwise `baton fsck --lost` lists the damaged files. Restore or delete them, \
+             and delete the snapshots that have them."
                 .into()
         }),
         about(

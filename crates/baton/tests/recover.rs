@@ -4,18 +4,13 @@ mod common;
 
 use std::{collections::BTreeSet, fs, path::Path};
 
-use common::Cluster;
+use common::{
+    Cluster,
+    runbook::{recipe, recipes},
+};
 
-const RUNBOOK: &str = include_str!("../../../docs/runbook.md");
 const NODES: usize = 12;
 const SHOTS: u8 = 24;
-
-/// The section's commands, but for the first, which sets the variables.
-fn runbook_steps() -> Vec<&'static str> {
-    let (_, section) = RUNBOOK.split_once("## Three or more disks are destroyed").unwrap();
-    let lines = section.lines().take_while(|line| !line.starts_with("## "));
-    lines.filter_map(|line| line.strip_prefix("    ")).skip(1).collect()
-}
 
 /// A cluster that holds a copy of `backup` in its directory.
 fn studio() -> Cluster {
@@ -46,10 +41,15 @@ fn destroy_and_recover(cluster: &Cluster, lost: &[usize]) -> (String, Vec<String
 
     let mut mounts = (0..NODES).filter(|node| !lost.contains(node)).map(|it| cluster.mount(it));
     let (tree, other) = (mounts.next().unwrap(), mounts.next().unwrap());
+    let restoring = recipes("Restoring what was lost", "");
     let printed = cluster.sh(&format!(
-        "exec 2>&1; set +e; LOST='{names}' TREE={} BACKUP=$PWD/backup\n{}",
+        "exec 2>&1; set +e; LOST='{names}' TREE={} BACKUP=$PWD/backup\n{}
+        baton fsck --removed > restore.txt; baton fsck --lost >> restore.txt
+        ({})\n{}\nbaton fsck --wait 3600",
         tree.display(),
-        runbook_steps().join("\n")
+        recipe("Three or more disks are destroyed", ""),
+        restoring[0],
+        restoring[1]
     ));
     let (preview, rest) = printed.split_once("nothing has been changed").expect(&printed);
     assert!(preview.contains("What may be lost") && rest.contains("serves again"), "{printed}");

@@ -10,7 +10,7 @@ use baton_wire::{
     Call, ChunkId, Ino, NodeId, TrioId,
     block::Blocks,
     fs::ChunkRef,
-    map::{ClusterMap, TrioInfo},
+    map::{ClusterMap, DiskState, Standing, TrioInfo},
     store::{
         COPIES, Condition, ListChunks, Purpose, ReadBlocks, ReadRefusal, Stored, VerifyChunks,
     },
@@ -48,17 +48,17 @@ pub struct Stock {
 #[derive(Default)]
 pub struct Shortfalls(BTreeMap<ChunkId, Tally>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Tally {
     good: usize,
-    /// How many holders gave no verdict on their copies.
+    /// How many holders gave no verdict on their copies, and how many other stores may have one.
     unheard: usize,
     /// Some holder that should have had a good copy did not.
     was_harmed: bool,
     /// Some holder has a damaged copy, most of whose blocks may be good.
     has_remains: bool,
-    /// No copy is whole, but each block that the file names is good in one.
-    is_readable: bool,
+    /// No copy is whole, but each block that these files name is good in one.
+    readable_in: Vec<Ino>,
 }
 
 /// The nodes that may have the trio's chunks, and whether each should have all.
@@ -128,19 +128,50 @@ impl Checker<'_> {
         earlier: Shortfalls,
     ) -> Shortfalls {
         let named = earlier.0.keys().filter_map(|id| catalogue.get(*id));
+        // Strays come first, since a store drops one only once the holders have it.
+        let lacking = named.clone().map(|it| it.0).filter(|it| earlier.0[&it.id].good == 0);
+        let strays = self.find_strays(map, &Vec::from_iter(lacking)).await;
         let mut tallies =
             self.verify(map, named.map(|(chunk, _)| chunk), &self.verifying(earlier.0.len())).await;
         tallies.retain(|id, tally| {
             // The chunk may be deleted under this look too, so only what was seen before counts as harm.
-            let before = earlier.0.get(id).copied().unwrap_or_default();
-            *tally = Tally {
-                good: tally.good.max(before.good),
-                was_harmed: before.was_harmed,
-                ..*tally
-            };
+            let before = &earlier.0[id];
+            (tally.good, tally.was_harmed) = (tally.good.max(before.good), before.was_harmed);
+            tally.unheard += usize::from(strays.contains(id));
             tally.good < COPIES || tally.was_harmed
         });
         Shortfalls(tallies)
+    }
+
+    /// Those of these chunks that a running store may have, though it is no holder. One that has been
+    /// away can take hours to hand them over, and they may be the last copies.
+    async fn find_strays(&self, map: &ClusterMap, chunks: &[ChunkRef]) -> BTreeSet<ChunkId> {
+        let mut wanted = BTreeMap::<TrioId, BTreeSet<ChunkId>>::new();
+        chunks.iter().for_each(|it| _ = wanted.entry(it.trio).or_default().insert(it.id));
+        let strays = RefCell::new(BTreeSet::new());
+        let stores = map.nodes.iter().filter(|(_, it)| {
+            it.stores
+                && !it.silent
+                && it.standing != Standing::Removed
+                && it.disk == DiskState::Present
+        });
+        let searches = stores.map(async |(&node, _)| {
+            let mut answers = true;
+            for (trio, ids) in &wanted {
+                if map.trios.get(trio).into_iter().flat_map(holders).any(|it| it.0 == node) {
+                    continue;
+                }
+                let note = |Stored { chunk, is_damaged, .. }| {
+                    strays.borrow_mut().extend(ids.get(&chunk.id).filter(|_| !is_damaged));
+                };
+                answers = answers && self.list(node, *trio, note).await.is_some();
+                if !answers {
+                    strays.borrow_mut().extend(ids);
+                }
+            }
+        });
+        join_all(searches).await;
+        strays.into_inner()
     }
 
     /// A chunk without a good copy costs its file nothing if the damage is in blocks that the file
@@ -154,17 +185,18 @@ impl Checker<'_> {
     ) {
         let damaged = shortfalls.0.iter_mut().filter(|(_, it)| it.good == 0 && it.has_remains);
         let tries = Vec::from_iter(damaged.map(async |(id, tally)| {
-            let used = catalogue.get(*id).and_then(|(_, user)| used.get(&(*id, user)));
-            for &Blocks { chunk, first, end } in used.into_iter().flatten() {
-                for first in first..end {
-                    let block = Blocks { chunk, first, end: first + 1 };
-                    if let Err(unheard) = self.find_block(map, block).await {
-                        tally.unheard = unheard;
-                        return;
+            'files: for (_, user) in catalogue.uses(*id) {
+                for &Blocks { chunk, first, end } in used.get(&(*id, user)).into_iter().flatten() {
+                    for first in first..end {
+                        let block = Blocks { chunk, first, end: first + 1 };
+                        if let Err(unheard) = self.find_block(map, block).await {
+                            tally.unheard += unheard;
+                            continue 'files;
+                        }
                     }
                 }
+                tally.readable_in.push(user);
             }
-            tally.is_readable = true;
         }));
         self.stage("trying blocks", map.nodes.len() / NODES_PER_JOB, tries.into_iter()).await;
     }
@@ -312,35 +344,37 @@ impl Shortfalls {
     }
 
     pub fn files(&self, catalogue: &Catalogue) -> impl Iterator<Item = Ino> {
-        self.0.keys().filter_map(|id| catalogue.get(*id)).map(|it| file_of(it).1)
+        self.0.keys().flat_map(|id| catalogue.uses(*id)).map(|it| file_of(it).1)
     }
 
-    /// One problem for each file, the worst files first.
+    /// One problem for each name of each file, the worst files first.
     pub fn describe(&self, catalogue: &Catalogue, namespace: &Namespace) -> Vec<Problem> {
         // The fewest copies of any chunk, and the bytes that are lost or out of reach.
         let mut files: BTreeMap<(bool, Ino), (usize, u64, u64)> = BTreeMap::new();
-        for (id, tally) in &self.0 {
-            let Some((chunk, ino)) = catalogue.get(*id) else { continue };
+        for (chunk, ino) in self.0.keys().flat_map(|id| catalogue.uses(*id)) {
+            let tally = &self.0[&chunk.id];
             let (copies, lost, unreachable) =
                 files.entry(file_of((chunk, ino))).or_insert((COPIES, 0, 0));
             *copies = tally.good.min(*copies);
-            if tally.good == 0 && !tally.is_readable {
+            if tally.good == 0 && !tally.readable_in.contains(&ino) {
                 *(if tally.unheard == 0 { lost } else { unreachable }) += u64::from(chunk.len);
             }
         }
         let mut files: Vec<_> = files.into_iter().collect();
         files.sort_by_key(|(_, (copies, lost, _))| (*copies, *lost == 0));
         let describe = |((is_past, ino), (copies, lost, unreachable))| {
-            let path = namespace.path(ino);
-            let path = if is_past { format!("<snapshots of {path}>") } else { path };
-            match copies {
+            let paths = match is_past {
+                true => vec![format!("<snapshots of {}>", namespace.path(ino))],
+                false => namespace.paths(ino),
+            };
+            paths.into_iter().map(move |path| match copies {
                 0 if lost > 0 && is_past => Problem::LostFromSnapshots { path, ino, bytes: lost },
                 0 if lost > 0 => Problem::LostData { path, ino, bytes: lost },
                 0 if unreachable > 0 => Problem::UnreachableData { path, ino, bytes: unreachable },
                 COPIES => Problem::Mended { path, ino },
                 _ => Problem::FewCopies { path, ino, copies },
-            }
+            })
         };
-        files.into_iter().map(describe).collect()
+        files.into_iter().flat_map(describe).collect()
     }
 }

@@ -12,10 +12,12 @@ mod accounts;
 mod catalogue;
 mod copies;
 mod namespace;
+mod removals;
 mod repair;
 mod replicas;
 mod report;
 mod scan;
+mod shards;
 mod sieve;
 #[cfg(test)]
 mod tests;
@@ -28,6 +30,7 @@ use baton_wire::{Ino, NodeId, ShardId, admin::GetMap, map::ClusterMap, timing::P
 use futures::{StreamExt, stream};
 
 use crate::{catalogue::Catalogue, copies::Shortfalls, namespace::Namespace, scan::Reading};
+pub use removals::{Removals, removals};
 pub use repair::repair;
 pub use replicas::find_unequal_replicas;
 pub use report::{Problem, Report};
@@ -75,6 +78,10 @@ pub enum Error {
     NoLeader(ShardId),
     #[error("lost+found cannot be made in the root; move what has that name away")]
     NoShelter,
+    #[error("a lost name cannot be noted in lost+found, so it has not been removed")]
+    NotNoted,
+    #[error("a recovery is waiting for `baton fsck --repair`")]
+    AwaitsRepair,
 }
 
 /// What the stages share.

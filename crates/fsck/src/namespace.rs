@@ -139,6 +139,10 @@ impl Namespace {
         self.subdirectories.get(&dir).copied().unwrap_or(0)
     }
 
+    pub fn links(&self) -> impl Iterator<Item = &Link> {
+        self.links.values().flatten()
+    }
+
     pub fn links_to(&self, ino: Ino) -> &[Link] {
         self.links.get(&ino).map_or(&[], Vec::as_slice)
     }
@@ -185,6 +189,14 @@ impl Namespace {
         parts.push(if ino == Ino::ROOT { ".".into() } else { format!("<inode {ino}>") });
         parts.reverse();
         parts.join("/")
+    }
+
+    /// One for each of its names, or else the one that stands for its number.
+    pub fn paths(&self, ino: Ino) -> Vec<String> {
+        match self.links_to(ino) {
+            [] => vec![self.path(ino)],
+            links => links.iter().map(|link| self.path_in(link.dir, &link.name)).collect(),
+        }
     }
 
     pub fn path_in(&self, dir: Ino, name: &Name) -> String {

@@ -1,8 +1,8 @@
 //! Mends names and link counts, which go wrong when a shard is refounded without its last changes.
 //!
-//! No inode is ever deleted. A name whose inode is gone is dropped, an inode with no name gets one in
-//! `lost+found`, and counts follow the names. Every fix is one shard's and may be repeated, so a repair
-//! that is cut short leaves only flaws that the next one mends.
+//! No inode is ever deleted. A name whose inode is gone is [recorded](crate::removals) and dropped, an
+//! inode with no name gets one in `lost+found`, and counts follow the names. Every fix is one shard's
+//! and may be repeated, so a repair that is cut short leaves only flaws that the next one mends.
 
 use std::collections::BTreeSet;
 
@@ -10,24 +10,22 @@ use baton_rpc::{CouncilLink, Rpc};
 use baton_wire::{
     Ino,
     fs::{Entry, Kind, Name},
-    map::ClusterMap,
-    recovery::{Fix, Mend, Repaired},
+    recovery::{Fix, Repaired},
     timing::PATIENCE,
 };
 
 use crate::{
     Checker, Error, Options, Problem, Progress,
     namespace::{Flaw, Link, Namespace},
+    removals::{Record, shelter_names},
+    shards::Shards,
 };
 
 /// One round puts directories back, and the next does the rest. More are for a tree that is in use.
 const ROUNDS_MAX: usize = 8;
-const SHELTER: &str = "lost+found";
-/// If a user has taken that name, it gets a number below this.
-const SHELTERS_MAX: usize = 100;
 
 /// Mends what it can, and leaves it to [`check`](crate::check) to say what is left. Each path is told
-/// to `affected` before it is touched, so that none goes unlisted if this is cut short.
+/// to `affected` before it is touched, and so are those that earlier repairs have left to be restored.
 pub async fn repair(
     rpc: &Rpc,
     council: &CouncilLink,
@@ -41,11 +39,25 @@ pub async fn repair(
             affected(problem);
         }
     };
-    let repaired = Repaired(checker.map().await?.unrepaired().collect());
-    for _ in 0..ROUNDS_MAX {
+    let map = checker.map().await?;
+    let repaired = Repaired(map.unrepaired().collect());
+    // The root has no name that would dangle.
+    let origin = map.shards.get(&Ino::ROOT.shard()).and_then(|it| it.seats.origin.as_ref());
+    let is_root_lost = origin.is_some_and(|it| it.survivors.is_empty() && !it.is_repaired);
+    for number in 0..ROUNDS_MAX {
         let mut survey = checker.survey().await?;
+        let (shards, tree) = (Shards::new(checker).await?, &survey.namespace);
+        let mut round = Round { shards, tree, tell: &mut tell, shelter: None };
+        if number == 0 {
+            for path in round.shards.not_restored(tree).await? {
+                (round.tell)(Problem::NotRestored { path });
+            }
+        }
         survey.flaws.retain(|flaw| !matches!(flaw, Flaw::StrayExtents { .. }));
         if survey.flaws.is_empty() && !survey.is_unsettled {
+            if is_root_lost {
+                round.note_lost_root().await?;
+            }
             let noted = rpc.host().timeout(PATIENCE, council.call(&repaired)).await;
             return noted.map_err(|_| Error::NoCouncil);
         }
@@ -56,8 +68,6 @@ pub async fn repair(
             // Until then, what is below those has no path to be listed by.
             survey.flaws.retain(is_detached);
         }
-        let (map, tree) = (checker.map().await?, &survey.namespace);
-        let mut round = Round { checker, map, tree, tell: &mut tell, shelter: None };
         for flaw in &survey.flaws {
             round.mend(flaw).await?;
         }
@@ -66,14 +76,26 @@ pub async fn repair(
 }
 
 struct Round<'a> {
-    checker: &'a Checker<'a>,
-    map: ClusterMap,
+    shards: Shards<'a>,
     tree: &'a Namespace,
     tell: &'a mut dyn FnMut(Problem),
-    shelter: Option<(Ino, String)>,
+    shelter: Option<Shelter>,
 }
 
-impl Round<'_> {
+struct Shelter {
+    dir: Ino,
+    name: String,
+    record: Record,
+}
+
+impl<'a> Round<'a> {
+    async fn note_lost_root(&mut self) -> Result<(), Error> {
+        let (shelter, shards) = self.shelter().await?;
+        shelter.record.note_root(shards).await?;
+        (self.tell)(Problem::LostInode { path: ".".into(), ino: Ino::ROOT, is_directory: true });
+        Ok(())
+    }
+
     async fn mend(&mut self, flaw: &Flaw) -> Result<(), Error> {
         let (tree, ino) = (self.tree, flaw.ino());
         match flaw {
@@ -82,6 +104,8 @@ impl Round<'_> {
                     tree.links_to(ino).iter().filter(|it| (&it.dir, &it.name) == (dir, name))
                 {
                     let (path, is_directory) = (tree.path_in(*dir, name), link.kind == Kind::Dir);
+                    let (shelter, shards) = self.shelter().await?;
+                    shelter.record.note(shards, *dir, name.clone()).await?;
                     (self.tell)(Problem::LostInode { path, ino, is_directory });
                     self.unbind(ino, link).await?;
                 }
@@ -120,39 +144,40 @@ impl Round<'_> {
             }
         }
         let nlink = if kind == Kind::Dir { 2 + tree.subdirectories(ino) } else { names };
-        self.log(Fix::Recount { ino, version, nlink, place }).await.map(drop)
+        self.shards.log(Fix::Recount { ino, version, nlink, place }).await.map(drop)
     }
 
     async fn unbind(&mut self, ino: Ino, link: &Link) -> Result<(), Error> {
         let (name, was) = (link.name.clone(), Some(Entry { ino, kind: link.kind }));
-        self.log(Fix::Bind { dir: link.dir, name, was, to: None }).await.map(drop)
+        self.shards.log(Fix::Bind { dir: link.dir, name, was, to: None }).await.map(drop)
     }
 
     /// Names the inode in the shelter, and gives that place.
     async fn rescue(&mut self, entry: Entry) -> Result<(Ino, u64), Error> {
-        let ((dir, shelter), ino) = (self.shelter().await?, entry.ino);
-        (self.tell)(Problem::Rescued { path: format!("./{shelter}/{ino}"), ino });
+        let ((shelter, _), ino) = (self.shelter().await?, entry.ino);
+        let (dir, path) = (shelter.dir, format!("./{}/{ino}", shelter.name));
+        (self.tell)(Problem::Rescued { path, ino });
         let name = Name(ino.to_string().into());
         let place = (dir, name.cookie());
-        self.log(Fix::Bind { dir, name, was: None, to: Some(entry) }).await.map(|_| place)
+        self.shards.log(Fix::Bind { dir, name, was: None, to: Some(entry) }).await.map(|_| place)
     }
 
-    async fn shelter(&mut self) -> Result<(Ino, String), Error> {
-        let numbered = (1..SHELTERS_MAX).map(|number| format!("{SHELTER}.{number}"));
-        let mut names = [SHELTER.to_owned()].into_iter().chain(numbered);
-        loop {
-            if let Some(shelter) = &self.shelter {
-                return Ok(shelter.clone());
+    async fn shelter(&mut self) -> Result<(&mut Shelter, &mut Shards<'a>), Error> {
+        let shelter = match self.shelter.take() {
+            Some(shelter) => shelter,
+            None => self.make_shelter().await?,
+        };
+        Ok((self.shelter.insert(shelter), &mut self.shards))
+    }
+
+    async fn make_shelter(&mut self) -> Result<Shelter, Error> {
+        for name in shelter_names() {
+            let fix = Fix::MakeShelter { name: Name(name.clone().into()) };
+            if let Some(dir) = self.shards.log(fix).await? {
+                let record = Record::open(&mut self.shards, dir, self.tree).await?;
+                return Ok(Shelter { dir, name, record });
             }
-            let name = names.next().ok_or(Error::NoShelter)?;
-            let made = self.log(Fix::MakeShelter { name: Name(name.clone().into()) }).await?;
-            self.shelter = made.map(|dir| (dir, name));
         }
-    }
-
-    async fn log(&mut self, fix: Fix) -> Result<Option<Ino>, Error> {
-        let shard = fix.shard();
-        let leader = &mut self.map.shards.entry(shard).or_default().leader;
-        self.checker.ask_leader(shard, &Mend(fix), leader).await
+        Err(Error::NoShelter)
     }
 }

@@ -48,7 +48,8 @@ pub enum Problem {
         ino: Ino,
         bytes: u64,
     },
-    /// It gives an error too, but a store that did not answer may have what the others lack.
+    /// It gives an error too, but a store that did not answer, or has yet to hand its chunks over, may
+    /// have what the others lack.
     UnreachableData {
         path: String,
         ino: Ino,
@@ -114,6 +115,10 @@ pub enum Problem {
         ino: Ino,
         is_directory: bool,
     },
+    /// The same for an earlier repair, and nothing has had the name since.
+    NotRestored {
+        path: String,
+    },
     /// A repair has given this name to an inode that had none.
     Rescued {
         path: String,
@@ -141,7 +146,10 @@ impl fmt::Display for Problem {
                 write!(f, "{path}: there is no good copy of {bytes} bytes; delete those snapshots")
             }
             Self::UnreachableData { path, bytes, .. } => {
-                write!(f, "{path}: {bytes} bytes can only be on stores that do not answer")
+                write!(
+                    f,
+                    "{path}: {bytes} bytes can only be on stores that do not answer, or have yet to hand them over"
+                )
             }
             Self::FewCopies { path, copies: 0, .. } => {
                 write!(f, "{path}: can be read, but some of it has no whole copy; write it afresh")
@@ -155,6 +163,10 @@ impl fmt::Display for Problem {
                 write!(f, "{path}: its link count is {recorded}, but should be {counted}")
             }
             Self::Detached { path, .. } => write!(f, "{path}: is detached from the tree"),
+            Self::LostInode { path, ino: Ino::ROOT, .. } => {
+                write!(f, "{path}: DIRECTORY LOST, with the files in it")
+            }
+            Self::NotRestored { path } => write!(f, "{path}: NAME LOST in an earlier repair"),
             Self::LostInode { path, is_directory: true, .. } => {
                 write!(f, "{path}: DIRECTORY LOST, with the files in it; its name is removed")
             }

@@ -3,5 +3,6 @@
 mod backup;
 #[path = "../common/mod.rs"]
 mod common;
+mod losses;
 mod model;
 mod studio;

@@ -23,10 +23,13 @@ pub struct Inode {
 /// By paths from the root, whose own is empty.
 pub type Model = BTreeMap<PathBuf, Inode>;
 
-pub fn read(root: &Path) -> Model {
+pub fn read(root: &Path, is_left_out: impl Fn(&Path) -> bool) -> Model {
     let (mut model, mut first_names) = (Model::new(), BTreeMap::new());
     let mut waiting = BTreeSet::from([PathBuf::new()]);
     while let Some(name) = waiting.pop_first() {
+        if is_left_out(&name) {
+            continue;
+        }
         let path = root.join(&name);
         let it = fs::symlink_metadata(&path).unwrap();
         let contents = match it.file_type() {

@@ -51,6 +51,6 @@ impl Studio {
     }
 
     pub fn model(&self, dir: &str) -> Model {
-        model::read(&self.dir().join(dir))
+        model::read(&self.dir().join(dir), |_| false)
     }
 }

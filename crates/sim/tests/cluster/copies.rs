@@ -292,6 +292,23 @@ fn after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over() 
     });
 }
 
+#[test]
+fn a_file_is_not_lost_while_a_former_holder_has_yet_to_hand_it_over() {
+    play(async |scene, cluster| {
+        let back = scene.holders[0];
+        scene.holders.into_iter().for_each(|node| cluster.world.kill(node));
+        cluster.world.sleep(3 * MINUTE).await;
+        cluster.ask(WriteOff { trios: cluster.status().await.stranded_trios }).await;
+        scene.drop_packets(HandOver::METHOD);
+        cluster.start(back);
+        cluster.until(|status| !status.nodes[back.0 as usize].info.silent).await;
+        for quick in [false, true] {
+            let problems = scene.problems(quick).await;
+            assert!(matches!(problems[..], [Problem::UnreachableData { .. }]), "{problems:?}");
+        }
+    });
+}
+
 /// The holders die before they have reported their trio's first chunk.
 #[test]
 fn a_silent_nodes_last_report_does_not_clear_it_of_written_off_data() {

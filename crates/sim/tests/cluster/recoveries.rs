@@ -3,6 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
+    rc::Rc,
 };
 
 use baton_council::recover::{CouncilDamage, Damage, Refused};
@@ -10,10 +11,11 @@ use baton_fsck::Problem;
 use baton_host::race;
 use baton_sim::{Cluster, Mount, name};
 use baton_wire::{
-    Ino, NodeId, Role, ShardId,
+    Call, Ino, NodeId, Role, ShardId,
     admin::{GetMap, SetStanding},
     fs::{Kind, Name, RenameMode},
     map::{ClusterMap, Seats, Standing, VOTERS},
+    recovery::Mend,
     timing::ORPHAN_GRACE,
 };
 use baton_world::{DiskFaults, Envelope, Verdict};
@@ -246,6 +248,46 @@ fn recovery_from_a_wholly_lost_shard_lists_its_directories_and_frees_their_names
     });
 }
 
+/// The first name takes 14 fixes.
+#[test]
+fn a_repair_that_is_cut_short_after_any_fix_forgets_no_name_and_leaves_no_litter() {
+    for fixes in 1..=14 {
+        tell(0, 12, async |cluster| {
+            let (lost, _) = prepare(cluster, |map| nodes_of_a_shard(map, 5)).await;
+            let before = walk(&cluster.mount(NodeId(0))).await;
+            destroy(cluster, &lost);
+            recover(cluster, &lost).await;
+            let sent = Rc::new(Cell::new(0));
+            let counter = sent.clone();
+            cluster.world.set_filter(move |it| {
+                let is_fix = it.method() == Mend::METHOD && it.to.role == Role::Shard;
+                counter.set(counter.get() + u32::from(is_fix));
+                if is_fix && counter.get() > fixes { Verdict::Drop } else { Verdict::Pass }
+            });
+            let cut = async {
+                while sent.get() <= fixes {
+                    cluster.world.sleep(MILLI).await;
+                }
+            };
+            race(cluster.repair(), cut).await;
+            cluster.world.clear_filter();
+            cluster.repair().await.unwrap();
+            let after = walk(&cluster.mount(cluster.add(None))).await;
+            let gone =
+                before.iter().filter(|(path, it)| it.0 == ROOT && !after.contains_key(*path));
+            let gone = BTreeSet::from_iter(
+                gone.map(|it| format!("{}: NAME LOST in an earlier repair", it.0)),
+            );
+            let listed = cluster.repair().await.unwrap();
+            assert!(!gone.is_empty());
+            assert_eq!(BTreeSet::from_iter(listed.iter().map(Problem::to_string)), gone);
+            assert!(
+                after.keys().all(|it| before.contains_key(it) || it.starts_with("./lost+found"))
+            );
+        });
+    }
+}
+
 #[test]
 fn recovery_from_a_wholly_lost_root_puts_the_rest_in_lost_and_found() {
     tell(0, 12, async |cluster| {
@@ -253,7 +295,9 @@ fn recovery_from_a_wholly_lost_root_puts_the_rest_in_lost_and_found() {
             prepare(cluster, |map| nodes_of(&map.shards[&ROOT.shard()].seats)).await;
         destroy(cluster, &lost);
         recover(cluster, &lost).await;
-        let affected = expect_only(cluster, &expected).await;
+        let mut affected = expect_only(cluster, &expected).await;
+        let root = Problem::LostInode { path: ".".into(), ino: ROOT, is_directory: true };
+        assert_eq!(affected.pop(), Some(root));
         assert!(affected.len() >= expected.len() && !expected.is_empty());
         let is_rescued = |it: &Problem| matches!(it, Problem::Rescued { path, .. } if path.starts_with("./lost+found/"));
         assert!(affected.iter().all(is_rescued), "{affected:?}");
@@ -330,6 +374,9 @@ fn repair_mends_the_halves_of_changes_that_a_refounded_shard_has_lost() {
             "./lost+found",
             "./lost+found.1",
             &rescued,
+            "./lost+found.1/to-restore",
+            "./lost+found.1/to-restore/1",
+            "./lost+found.1/to-restore/1/young",
             "./moved",
             "./out",
         ];

@@ -1,0 +1,138 @@
+//! The way back from ruined chunks and destroyed disks.
+
+use std::{collections::BTreeSet, fs, os::unix::fs::FileExt, path::Path};
+
+use crate::{
+    common::runbook::{recipe, recipes},
+    model::{self, Model, assert_same},
+    studio::Studio,
+};
+
+const RESTORING: &str = "Restoring what was lost";
+/// A ruined file that the backup lacks.
+const UNSAVED: &str = "today/frame";
+
+impl Studio {
+    /// Damages every copy of the first chunk of each of these files that has one.
+    fn ruin(&self, dir: &str) {
+        let files = self.dir().join(dir).read_dir().unwrap();
+        let mut contents = Vec::from_iter(files.map(|it| fs::read(it.unwrap().path()).unwrap()));
+        contents.retain(|it| it.len() > 64 << 10);
+        for path in self.sh("find $PWD/data -path '*/store/segments/*'").lines() {
+            let (segment, file) =
+                (fs::read(path).unwrap(), fs::File::options().write(true).open(path).unwrap());
+            for start in contents.iter().map(|it| &it[..32]) {
+                if let Some(at) = segment.windows(start.len()).position(|it| it == start) {
+                    file.write_all_at(&[0; 32], at as u64).unwrap();
+                }
+            }
+        }
+        self.sh("refused 'DATA LOST' baton fsck");
+    }
+
+    fn voters(&self, path: &str) -> String {
+        self.sh(&format!(
+            r"baton explain tree/{path} | sed -n 's/^shard.*on nodes \(.*\);.*/\1/p' | grep -oE '[0-9]+' | sort | xargs"
+        ))
+    }
+
+    fn destroy_and_recover(&self, nodes: &str) {
+        let values = format!("LOST='{}'", nodes.trim());
+        // Replicas that were a moment behind have caught up once they have been compared.
+        self.sh(&format!(
+            "{values}; baton fsck --quick || [ $? = 1 ]
+            baton dev kill . $LOST; baton dev wipe . $LOST"
+        ));
+        let steps = recipe("Three or more disks are destroyed", &values);
+        self.sh(&format!("set +e; {steps}\n[ $? = 1 ]"));
+    }
+
+    /// Twice, since it says that it can be.
+    fn restore(&self) {
+        (0..2).for_each(|_| drop(self.sh(&recipe(RESTORING, ""))));
+    }
+
+    fn clear_up(&self) {
+        self.sh(&format!("set +o pipefail; {}", recipes(RESTORING, "")[1]));
+        assert_eq!(self.sh("baton fsck --removed; baton fsck --lost || [ $? = 1 ]"), "");
+    }
+
+    /// The tree, without what is damaged or has been put aside.
+    fn in_place(&self) -> Model {
+        model::read(&self.dir().join("tree"), |name| {
+            name.starts_with("lost+found")
+                || name == UNSAVED
+                || name.to_string_lossy().contains(".damaged-")
+        })
+    }
+}
+
+#[test]
+fn restoring_ruined_files_brings_back_all_their_names_and_touches_nothing_else() {
+    let studio = Studio::up(5);
+    studio.sh("baton snapshot create monday; baton restore /lib --from monday --to /clones");
+    studio.back_up();
+    studio.sh(r#"cd $TREE; mkdir today; head -c 70000 /dev/urandom > today/frame
+        for name in "${AWKWARD[@]/#/./}"; do echo new > "$name/scene"; rm "$name.txt"; chmod 700 "$name"; done
+        mv wip/shot wip/final; chmod 750 ."#);
+    let mut saved = studio.model("tree");
+    ["tree/today", "vault/lib"].into_iter().for_each(|dir| studio.ruin(dir));
+    saved.remove(Path::new(UNSAVED));
+
+    studio.restore();
+    assert_same(&studio.in_place(), &saved);
+    studio.sh(&format!(
+        r#"[ -e tree/{UNSAVED} ]
+        [ $(find tree/ -name '*.damaged-*' -printf . | wc -c) = $((3 * ${{#AWKWARD[@]}})) ]"#
+    ));
+
+    studio.clear_up();
+    assert_same(&studio.model("tree"), &saved);
+    studio.back_up();
+    assert_same(&studio.model("vault"), &saved);
+}
+
+#[test]
+fn a_lost_root_is_restored_and_the_backup_is_left_alone_until_then() {
+    let studio = Studio::up(8);
+    studio.back_up();
+    let saved = studio.model("tree");
+    studio.destroy_and_recover(&studio.voters(""));
+    studio.sh("grep -q '^[.]: DIRECTORY LOST' affected.txt");
+
+    fs::write(studio.dir().join("nightly"), recipe("Backing up", "NEW=early")).unwrap();
+    studio.sh("rm last; export THEN BACKUP LAST; refused lost+found/to-restore bash nightly");
+    assert_same(&studio.model("vault"), &saved);
+
+    studio.restore();
+    assert_same(&studio.in_place(), &saved);
+    studio.clear_up();
+}
+
+#[test]
+fn lost_directories_are_restored_and_what_survived_below_them_is_kept() {
+    let studio = Studio::up(8);
+    let mut shots = (0..200).map(|number| format!("#{number}"));
+    let shot = shots.find(|shot| {
+        studio.sh(&format!("mkdir -p tree/{shot}/out"));
+        let voters = [shot, &format!("{shot}/out"), ""].map(|it| studio.voters(it));
+        !voters[1..].contains(&voters[0])
+    });
+    let (shot, lost) = shot.map(|it| (format!("tree/{it}"), studio.voters(&it))).unwrap();
+    studio.sh(&format!("echo notes > {shot}/notes; head -c 70000 /dev/urandom > {shot}/out/frame"));
+    studio.back_up();
+    let out = studio.sh(&format!("echo today > {shot}/out/log; stat -c %i {shot}/out"));
+    let saved = studio.model("tree");
+    studio.ruin(&format!("{shot}/out"));
+    studio.destroy_and_recover(&lost);
+    let again = studio.sh("baton fsck --repair || [ $? = 1 ]");
+    assert!(again.contains(&format!("{}: NAME LOST", shot.replace("tree", "."))), "{again}");
+
+    studio.restore();
+    studio.sh(&format!("rm -r {shot}/out; mv tree/lost+found/{} {shot}/out", out.trim()));
+    studio.restore();
+    studio.clear_up();
+    // Some hard links may have had one name in a lost directory.
+    let contents = |it: Model| BTreeSet::from_iter(it.into_iter().map(|it| (it.0, it.1.contents)));
+    assert_eq!(contents(studio.in_place()), contents(saved));
+}
