@@ -5,17 +5,16 @@
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
-use baton_host::{Permit, Time};
+use baton_host::Permit;
 use baton_wire::{
     Errno, SessionId,
     fs::{Attr, CHUNK_MAX, Data, Extent, Strip, Times},
-    room::Allowance,
     times::Written,
     token::WriteToken,
 };
 use bytes::Bytes;
 
-use crate::{dating::Dater, runs::Runs};
+use crate::{dating::Dater, room::Heard, runs::Runs};
 
 /// The most writes in one batch, which bounds the extents in one commit.
 const WRITES_MAX: usize = 4096;
@@ -30,8 +29,7 @@ pub(crate) struct Buffer {
     /// The version without the buffered writes. Each adds one.
     pub(crate) content_version: u64,
     pub(crate) dater: Dater,
-    /// With the time at which it was heard.
-    pub(crate) allowance: (Allowance, Time),
+    pub(crate) heard: Option<Heard>,
     open: Option<Batch>,
     /// Oldest first.
     pub(crate) sealed: VecDeque<Rc<Batch>>,
@@ -92,7 +90,7 @@ impl Buffer {
             first_version: attr.content_version,
             content_version: attr.content_version,
             dater,
-            allowance: (Allowance::Nothing, Time::default()),
+            heard: None,
             open: None,
             sealed: VecDeque::new(),
             committed: 0,

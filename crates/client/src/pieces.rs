@@ -59,7 +59,7 @@ impl Client {
             file.call.replace(Some(self.hold_in_turn(file).await?));
         }
         let placed = async {
-            let memory = self.admit(&open, data.len(), Source::Call, false).await?;
+            let memory = self.admit(&open, data.len(), Source::Call(None), false).await?;
             let kept = file.buffer.borrow().as_ref().map(|it| (it.session, it.size));
             let (session, size) = kept.ok_or(Errno::IO)?;
             if at.is_some_and(|at| at != size) {

@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, time::Duration};
 
+use baton_host::Time;
 use baton_wire::{
     Ino,
     fs::INLINE_MAX,
@@ -20,9 +21,17 @@ const UNSURE_PER_STORE: u64 = 16 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// It can still be failed.
-    Call,
+    /// A write at this offset, or an append. It can still be failed.
+    Call(Option<u64>),
     Mapping,
+}
+
+/// What the leader last said of a file's room.
+#[derive(Clone, Copy)]
+pub(crate) struct Heard {
+    allowance: Allowance,
+    allocated: u64,
+    at: Time,
 }
 
 /// What a version of the map says of the room for buffers, in bytes of one copy.
@@ -76,13 +85,19 @@ impl Client {
     }
 
     pub(crate) fn is_within_allowance(&self, file: &File, len: usize, source: Source) -> bool {
-        file.buffer.borrow().as_ref().is_some_and(|buffer| match buffer.allowance {
+        let slot = file.buffer.borrow();
+        let Some((buffer, heard)) = slot.as_ref().and_then(|it| Some((it, it.heard?))) else {
+            return false;
+        };
+        match (heard.allowance, source) {
             (Allowance::Nothing, _) => false,
-            (Allowance::Bytes(bytes), heard) if source == Source::Call => {
-                buffer.bytes() + len as u64 <= bytes && self.0.host.now() < heard + BELIEVE_FOR
+            (Allowance::Bytes(allowed), Source::Call(offset)) => {
+                let size = buffer.size.max(offset.unwrap_or(buffer.size) + len as u64);
+                let growth = size.saturating_sub(heard.allocated).min(buffer.bytes() + len as u64);
+                growth == 0 || growth <= allowed && self.0.host.now() < heard.at + BELIEVE_FOR
             }
             _ => true,
-        })
+        }
     }
 
     /// `answer` is to the latest of this mount's changes to the file.
@@ -90,7 +105,8 @@ impl Client {
         if let (Some(buffer), Ok(view)) =
             (&mut *file.buffer.borrow_mut(), view_of(answer, file.ino))
         {
-            buffer.allowance = (view.allowance, self.0.host.now());
+            let (allowance, allocated) = (view.allowance, view.attr.allocated);
+            buffer.heard = Some(Heard { allowance, allocated, at: self.0.host.now() });
         }
     }
 

@@ -183,7 +183,8 @@ impl Client {
         let may_acquire =
             is_worth_a_token(&open, offset, data.len()) && !self.is_mapped_elsewhere(file.ino);
         if !open.must_write_through(offset.map(|offset| offset..end))
-            && let Some(memory) = self.admit(&open, data.len(), Source::Call, may_acquire).await?
+            && let Some(memory) =
+                self.admit(&open, data.len(), Source::Call(offset), may_acquire).await?
         {
             return self.buffer(file, offset, data, memory);
         }

@@ -15,7 +15,7 @@ use baton_wire::{
     audit::{Digest, Explain, GetBusy, Locate, Scan, SumDirectory, SumFiles, VerifyMetadata},
     council::{DiskFailed, OnProbation, Pulse},
     map::{ClusterMap, ShardInfo},
-    quota::{AuditAccounts, GetAccounts},
+    quota::{AuditAccounts, GetAccounts, WantAccounts},
     recovery::{ListRemains, Mend},
     restore::{MakeClone, MakeGraft},
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
@@ -232,6 +232,13 @@ impl ShardRole {
                 owns(from, detour.request.header()).ok_or(Refusal::Unavailable)?;
                 let reply = rpc.call(detour.leader, &Relayed(detour), HOLD * 2).await;
                 reply.unwrap_or(Err(Refusal::Unavailable))
+            }
+        });
+
+        let role = self.clone();
+        self.around.rpc.listen(move |from, WantAccounts { shard, poll }| {
+            if let (Role::Council, Ok(leader)) = (from.role, role.leader(shard)) {
+                leader.hear_poll(poll);
             }
         });
 

@@ -3,9 +3,10 @@
 //! The map gives each such directory, its *top*, a project, and all below the top inherits that. Each shard
 //! counts what its inodes of each project take. It tells the council, and hears the sum over all shards.
 //! So a leader judges a change by its own exact count, and by the other shards' of a moment ago.
+//! Those figures cannot justify a refusal, or bound a move of any size, so for those it asks to [`Reserve`] room.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     iter::successors,
     ops::{Add, Sub},
     time::Duration,
@@ -14,7 +15,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ino, Level, ProjectId, ShardId, call,
+    Ino, Level, ProjectId, ShardId, Since, call, cast,
     council::Led,
     fs::Attr,
     map::{ClusterMap, Quota},
@@ -73,6 +74,30 @@ impl Sub for Amount {
     }
 }
 
+/// What a change would add to the quotas that cover `to`, and do not cover `from`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Growth {
+    pub from: ProjectId,
+    pub to: ProjectId,
+    pub amount: Amount,
+    /// The one that would count it.
+    pub shard: ShardId,
+}
+
+impl Growth {
+    pub fn new(to: ProjectId, amount: Amount, shard: ShardId) -> Self {
+        Self { from: ProjectId::NONE, to, amount, shard }
+    }
+
+    /// A tree that has no bytes left takes no new files either.
+    pub fn exceeds(&self, quota: &Quota, used: Amount) -> bool {
+        let (Amount { bytes, files }, after) = (self.amount, used + self.amount);
+        let lacks_bytes = |limit| after.bytes > limit || used.bytes == limit;
+        (bytes > 0 || files > 0) && quota.bytes.is_some_and(lacks_bytes)
+            || files > 0 && quota.files.is_some_and(|limit| after.files > limit)
+    }
+}
+
 /// Adds to the sum under this key.
 pub fn add_to<K: Ord>(sums: &mut BTreeMap<K, Amount>, key: K, amount: Amount) {
     let sum = sums.entry(key).or_default();
@@ -116,6 +141,13 @@ impl Accounts {
             lineage.push(next);
         }
         lineage
+    }
+
+    /// The projects around `to` that are not around `from`.
+    pub fn entered(&self, from: ProjectId, to: ProjectId) -> Vec<ProjectId> {
+        let (left, mut entered) = (self.lineage(from), self.lineage(to));
+        entered.retain(|it| !left.contains(it));
+        entered
     }
 
     /// What counts against each quota.
@@ -176,6 +208,11 @@ pub struct ShareAccounts {
     pub accounts: Accounts,
     /// The projects whose tops have been removed.
     pub gone: Vec<ProjectId>,
+    /// The accounts have every change that was answered before this poll began.
+    #[serde(with = "Since::<8>")]
+    pub answers: Poll,
+    #[serde(with = "Since::<8>")]
+    pub under_way: UnderWay,
 }
 call!(782, Council, ShareAccounts => Led<Shared>);
 
@@ -185,7 +222,55 @@ pub struct Shared {
     pub others: Accounts,
     /// False if the council's leader has yet to hear from some of them.
     pub is_whole: bool,
+    /// The council is waiting for a report that answers this.
+    #[serde(with = "Since::<8>")]
+    pub poll: Option<Poll>,
 }
+
+/// A moment at which the council's leader of that term came to need new reports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Poll {
+    pub term: u64,
+    pub number: u64,
+}
+
+/// From level 8: tells an idle shard of [`Shared::poll`] sooner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WantAccounts {
+    pub shard: ShardId,
+    pub poll: Poll,
+}
+cast!(784, WantAccounts);
+
+/// Names a reservation among those of a shard, whose leader of that term made it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket {
+    pub term: u64,
+    pub number: u64,
+}
+
+/// Which of a shard's reservations, up to the `last`, it still needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnderWay {
+    pub last: Ticket,
+    pub tickets: BTreeSet<Ticket>,
+}
+
+impl UnderWay {
+    pub fn has_ended(&self, ticket: Ticket) -> bool {
+        ticket <= self.last && !self.tickets.contains(&ticket)
+    }
+}
+
+/// From level 8: holds room until the change has ended, and the counts show what it took. Otherwise it gives
+/// the projects that lack room, by counts that were all taken after it arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    pub report: ShareAccounts,
+    pub ticket: Ticket,
+    pub growths: Vec<Growth>,
+}
+call!(783, Council, Reserve => Led<Vec<ProjectId>>);
 
 /// The reply comes once the shard has logged the quotas of this version of the map, or of a later one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

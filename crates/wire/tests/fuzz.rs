@@ -33,7 +33,8 @@ fn fuzz_messages() {
             snapshot::ReportPinned, snapshot::AwaitSnapshot, snapshot::ReadPast);
         calls!(bytes => snapshot::ListChanged, restore::MakeClone, restore::MakeGraft);
         calls!(bytes => quota::SetQuota, quota::RemoveQuota, quota::ShareAccounts);
-        calls!(bytes => quota::GetAccounts, quota::AuditAccounts);
+        calls!(bytes => quota::GetAccounts, quota::AuditAccounts, quota::Reserve);
+        values!(bytes => quota::WantAccounts);
         calls!(bytes => audit::SumDirectory, audit::SumFiles);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver, store::Attest,

@@ -48,6 +48,7 @@ fn golden_public_messages() {
         quota::SetQuota,
         quota::RemoveQuota,
         quota::ShareAccounts,
+        quota::Reserve,
         quota::GetAccounts,
         quota::AuditAccounts,
         audit::SumDirectory,
@@ -97,6 +98,7 @@ fn golden_public_messages() {
         council::StoreLoad,
         council::DiskRolledBack,
         council::OnProbation,
+        quota::WantAccounts,
         shard::Doubt
     ];
     let inside_updates = types![map::ClusterMap, map::MapChange];

@@ -93,6 +93,7 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::set_quota);
         routes.add(&[Role::Admin], Leader::remove_quota);
         routes.add(&[Role::Shard], Leader::share_accounts);
+        routes.add(&[Role::Shard], Leader::reserve);
 
         let routes = Rc::new(routes);
         let relayer = routes.clone();

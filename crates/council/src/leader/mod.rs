@@ -4,6 +4,7 @@
 //! again. So each first looks whether an earlier copy of the request has done the work.
 
 mod admin;
+mod books;
 mod crash_loops;
 mod duties;
 mod levels;
@@ -59,7 +60,7 @@ pub struct Leader {
     usage: Cell<Usage>,
     progress: RefCell<Progress>,
     pinned: snapshots::Pinned,
-    books: RefCell<quotas::Books>,
+    books: RefCell<books::Books>,
     /// The read-index that requests are gathering for, until it is taken.
     gathering: Rc<Cell<Option<ReadIndex>>>,
     /// Notices up to this version have settled for every session.
@@ -97,7 +98,7 @@ impl Leader {
             usage,
             progress,
             pinned: Default::default(),
-            books: RefCell::default(),
+            books: RefCell::new(books::Books::new(term)),
             gathering,
             settled,
             nearly_settled: Cell::new(None),

@@ -1,22 +1,20 @@
-//! Sets and removes quotas, and adds up what the shards have counted. The sums are never logged.
+//! Sets and removes quotas, takes the shards' reports, and reserves room for them.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::rc::Rc;
 
 use baton_consensus::NotLeader;
 use baton_wire::{
-    NodeId, ProjectId, ShardId,
-    quota::{Accounts, Rejected, RemoveQuota, SetQuota, ShareAccounts, Shared},
+    Address, NodeId, ProjectId, Role,
+    quota::{
+        Rejected, RemoveQuota, Reserve, SetQuota, ShareAccounts, Shared, WantAccounts, report_gap,
+    },
 };
 
 use super::{Answer, Leader};
 use crate::state::Command;
 
-#[derive(Default)]
-pub struct Books {
-    /// What each shard last told this leader, and at which index of its log.
-    reports: BTreeMap<ShardId, (u64, Accounts)>,
-    sum: Accounts,
-}
+/// How often a reservation that waits is looked at again, between two reports of a shard.
+const LOOKS_PER_GAP: u32 = 4;
 
 impl Leader {
     pub async fn set_quota(
@@ -47,22 +45,45 @@ impl Leader {
     pub async fn share_accounts(
         self: Rc<Self>,
         _: NodeId,
-        ShareAccounts { shard, index, accounts, gone }: ShareAccounts,
+        report: ShareAccounts,
     ) -> Answer<Shared> {
-        for project in gone {
-            self.end_project(project, "its directory is gone").await?;
+        for project in &report.gone {
+            self.end_project(*project, "its directory is gone").await?;
         }
-        let (state, Books { reports, sum }) = (self.council.state(), &mut *self.books.borrow_mut());
-        let map = state.map();
-        if map.shards.contains_key(&shard) && reports.get(&shard).is_none_or(|it| it.0 <= index) {
-            sum.merge(&accounts);
-            reports.insert(shard, (index, accounts)).inspect(|(_, old)| sum.deduct(old));
-            sum.outer.retain(|project, _| map.quotas.contains_key(project));
-            sum.is_counting = reports.values().any(|(_, it)| it.is_counting);
+        let (state, shard) = (self.council.state(), report.shard);
+        self.books.borrow_mut().enter(state.map(), report);
+        self.send_polls();
+        Ok(self.books.borrow().share_with(state.map(), shard))
+    }
+
+    pub async fn reserve(
+        self: Rc<Self>,
+        _: NodeId,
+        Reserve { report, ticket, growths }: Reserve,
+    ) -> Answer<Vec<ProjectId>> {
+        let key = (report.shard, ticket);
+        self.books.borrow_mut().enter(self.council.state().map(), report);
+        let pause = report_gap(self.council.state().map().shards.len()) / LOOKS_PER_GAP;
+        loop {
+            let lacking =
+                self.books.borrow_mut().reserve(self.council.state().map(), key, &growths);
+            self.send_polls();
+            match lacking {
+                None => self.host().sleep(pause).await,
+                Some(lacking) if lacking.is_empty() => return Ok(lacking),
+                // A later leader may have raised the quota.
+                Some(lacking) => return self.confirm().await.map(|()| lacking),
+            }
         }
-        let mut others = sum.clone();
-        reports.get(&shard).inspect(|(_, own)| others.deduct(own));
-        Ok(Shared { others, is_whole: reports.len() == map.shards.len() })
+    }
+
+    fn send_polls(&self) {
+        let state = self.council.state();
+        for (shard, poll) in self.books.borrow_mut().to_nudge.drain(..) {
+            if let Some(node) = state.map().shards.get(&shard).and_then(|it| it.leader) {
+                self.rpc.cast(Address { node, role: Role::Shard }, &WantAccounts { shard, poll });
+            }
+        }
     }
 
     async fn end_project(&self, project: ProjectId, why: &str) -> Answer<()> {

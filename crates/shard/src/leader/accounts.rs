@@ -13,8 +13,8 @@ use baton_wire::{
     fs::Kind,
     map::Quota,
     quota::{
-        self, Accounts, Amount, AuditAccounts, Audited, GetAccounts, ShareAccounts, Shared,
-        Statement, add_to,
+        self, Accounts, Amount, AuditAccounts, Audited, GetAccounts, Poll, ShareAccounts, Shared,
+        Statement, UnderWay, add_to,
     },
     shard::Refusal,
 };
@@ -25,6 +25,7 @@ use crate::state::{inode::Inode, records::Space};
 /// How much longer a shard waits with its next report if its own counts stand still.
 const IDLE_GAP: Duration = Duration::from_secs(1);
 const COUNCIL_PATIENCE: Duration = Duration::from_secs(1);
+const INTENT_POLL: Duration = Duration::from_millis(5);
 const AUDIT_PAGE: usize = 1024;
 
 #[derive(Default)]
@@ -32,12 +33,16 @@ pub struct Quotas {
     others: RefCell<Accounts>,
     /// For each project, those that lie inside it.
     inner: RefCell<BTreeMap<ProjectId, Vec<ProjectId>>>,
-    /// When those figures were asked for.
+    /// When those figures were asked for, once some have been whole.
     asked_at: Cell<Option<Time>>,
     heard: Signal,
     is_report_due: Cell<bool>,
     /// Notified when that is set.
     pub recharged: Signal,
+    /// The latest that the council has told of.
+    poll: Cell<Poll>,
+    answered: Cell<Poll>,
+    pub under_way: RefCell<UnderWay>,
     pub transfers: Flights<Ino, Option<ProjectId>>,
 }
 
@@ -51,7 +56,7 @@ impl Quotas {
         self.asked_at.get().is_some()
     }
 
-    fn learn(&self, Shared { mut others, is_whole }: Shared, asked_at: Time) {
+    fn learn(&self, Shared { mut others, is_whole, .. }: Shared, asked_at: Time) {
         // A new leader of the council must not make room that is not there.
         if !is_whole {
             let old = self.others.take();
@@ -69,7 +74,7 @@ impl Quotas {
         }
         self.inner.replace(inner);
         self.others.replace(others);
-        self.asked_at.set(Some(asked_at));
+        self.asked_at.set((is_whole || self.has_heard()).then_some(asked_at));
         self.heard.notify();
     }
 }
@@ -81,20 +86,52 @@ impl Leader {
             self.map.changed().until(|| self.has_quotas()).await;
             self.host().level().reached(quota::LEVEL).await;
             quotas.is_report_due.set(false);
-            let (accounts, asked_at) = (self.own_accounts(), self.host().now());
-            let tops = self.records().tops().projects.into_values();
-            let gone = tops.filter(|it| !accounts.outer.contains_key(it)).collect();
-            // A damaged table shows no directory.
-            if self.check().is_err() {
-                return;
-            }
-            let report =
-                ShareAccounts { shard: self.shard, index: self.group.applied(), accounts, gone };
-            quotas.learn(self.map.council().call(&report).await, asked_at);
+            let _or_else_next_time = self.host().timeout(IDLE_GAP, self.answer_poll()).await;
+            let (Ok(report), asked_at) = (self.own_report(), self.host().now()) else { return };
+            let shared = self.map.council().call(&report).await;
+            shared.poll.into_iter().for_each(|poll| self.hear_poll(poll));
+            quotas.learn(shared, asked_at);
             self.host().sleep(self.report_gap()).await;
             let is_due = quotas.recharged.until(|| quotas.is_report_due.get());
             let _either_way = self.host().timeout(IDLE_GAP, is_due).await;
         }
+    }
+
+    pub fn hear_poll(&self, poll: Poll) {
+        self.quotas.poll.update(|latest| latest.max(poll));
+        self.quotas.report_soon();
+    }
+
+    /// Waits until the counts have every change that has been answered. A transaction's answer does not
+    /// wait for its participants.
+    async fn answer_poll(&self) {
+        let poll = self.quotas.poll.get();
+        if poll <= self.quotas.answered.get() || self.confirm().await.is_err() {
+            return;
+        }
+        for (txn, _) in self.records().intents() {
+            while self.records().intent(txn).is_some() {
+                self.host().sleep(INTENT_POLL).await;
+            }
+        }
+        self.quotas.answered.set(poll);
+    }
+
+    pub(super) fn own_report(&self) -> Result<ShareAccounts, Refusal> {
+        let accounts = self.own_accounts();
+        let tops = self.records().tops().projects.into_values();
+        let gone = tops.filter(|it| !accounts.outer.contains_key(it)).collect();
+        // A damaged table shows no directory.
+        self.check()?;
+        let (mut answers, mut under_way) = <(Poll, UnderWay)>::default();
+        if self.promises_room() {
+            (answers, under_way) =
+                (self.quotas.answered.get(), self.quotas.under_way.borrow().clone());
+            // That ends the reservations of earlier leaders.
+            under_way.last.term = self.term;
+        }
+        let (shard, index) = (self.shard, self.group.applied());
+        Ok(ShareAccounts { shard, index, accounts, gone, answers, under_way })
     }
 
     pub(super) fn has_quotas(&self) -> bool {
@@ -124,6 +161,15 @@ impl Leader {
     /// A new leader knows nothing of the other shards until it has asked.
     pub(super) async fn await_first_accounts(&self) {
         self.await_accounts_since(Time::default()).await;
+    }
+
+    /// An idle shard's figures can be a second old.
+    pub(super) async fn await_recent_accounts(&self) {
+        let recently = self.host().now() - self.report_gap();
+        if self.quotas.asked_at.get() < Some(recently) {
+            self.quotas.report_soon();
+            self.await_accounts_since(recently).await;
+        }
     }
 
     /// Gives the other shards time to report what they have done by now, and fetches that.

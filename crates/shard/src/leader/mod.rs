@@ -19,6 +19,7 @@ mod query;
 mod quotas;
 mod recall;
 mod recounts;
+mod reservations;
 mod restores;
 mod snapshots;
 mod steering;

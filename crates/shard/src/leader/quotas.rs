@@ -1,16 +1,17 @@
 //! Judges changes by the quotas. The verdict is logged as evidence, so a retry gets the same.
 
+use std::rc::Rc;
+
 use baton_wire::{
     Ino, ProjectId,
     fs::{CHUNK_MAX, Entry, Extent, Name, RenameMode},
-    map::Quota,
-    quota::{self, Amount, Headroom},
+    quota::{self, Amount, Growth, Headroom},
     restore::{Graft, Source},
     room::{self, Allowance},
     shard::{Change, Detail, Refusal},
 };
 
-use super::{Leader, coordinator::PEER_PATIENCE};
+use super::{Leader, coordinator::PEER_PATIENCE, reservations::Ruling};
 use crate::{
     peer::Sight,
     state::{
@@ -23,81 +24,71 @@ use crate::{
 /// one, whereas each file's allowance is given without regard to the others'.
 const BUFFERING_ROOM: u64 = CHUNK_MAX as u64;
 
-/// What a change would add to the quotas that cover `to`, and do not cover `from`.
-struct Growth {
-    from: ProjectId,
-    to: ProjectId,
-    amount: Amount,
-}
-
-impl Growth {
-    fn new(to: ProjectId, amount: Amount) -> Self {
-        Self { from: ProjectId::NONE, to, amount }
-    }
-
-    /// A tree that has no bytes left takes no new files either.
-    fn exceeds(&self, quota: &Quota, used: Amount) -> bool {
-        let (Amount { bytes, files }, after) = (self.amount, used + self.amount);
-        let lacks_bytes = |limit| after.bytes > limit || used.bytes == limit;
-        (bytes > 0 || files > 0) && quota.bytes.is_some_and(lacks_bytes)
-            || files > 0 && quota.files.is_some_and(|limit| after.files > limit)
-    }
-}
-
 impl Leader {
-    pub(super) async fn judge_by_quotas(&self, order: &mut Order) -> Result<(), Refusal> {
+    pub(super) async fn judge_by_quotas(
+        self: &Rc<Self>,
+        order: &mut Order,
+    ) -> Result<Ruling, Refusal> {
         let growths = match &order.change {
             Change::Create { dir, inode, .. } => {
                 let amount = Amount { bytes: inode.target.len() as u64, files: 1 };
-                vec![Growth::new(self.project_in(*dir), amount)]
+                vec![Growth::new(
+                    self.project_in(*dir),
+                    amount,
+                    order.evidence.home.unwrap_or(self.shard),
+                )]
             }
             // These are stores into a mapping, whose program may be past hearing of an error.
-            Change::Write { claim: Some(_), .. } => return Ok(()),
-            Change::Flush { .. } if self.gives_allowances() => return Ok(()),
+            Change::Write { claim: Some(_), .. } => return Ok(Ruling::default()),
+            Change::Flush { .. } if self.promises_room() => return Ok(Ruling::default()),
             Change::Write { ino, extents, .. } | Change::Flush { ino, extents, .. } => {
                 self.growth_of_file(*ino, |inode| self.bytes_added(inode, extents))
             }
             Change::Append { ino, data, .. } => self.growth_of_file(*ino, |_| data.size()),
             Change::Rename { dir, name, to_dir, to_name, mode, .. } if dir != to_dir => {
-                let Some(moved) = self.records().entry(*dir, name) else { return Ok(()) };
+                let Some(moved) = self.records().entry(*dir, name) else {
+                    return Ok(Ruling::default());
+                };
                 let target = self.look(*to_dir, Some(to_name)).await?;
                 order.evidence.sighting = Some(target).filter(|_| to_dir.shard() != self.shard);
                 self.growths_of_rename(self.project_in(*dir), moved, target, *mode).await?
             }
             Change::Link { dir, ino, .. } => {
                 order.evidence.crosses_quotas = self.is_across_an_edge(*dir, *ino).await?;
-                return Ok(());
+                return Ok(Ruling::default());
             }
             Change::Acquire { ino } | Change::Demand { ino } => {
                 if self.project_in(*ino) != ProjectId::NONE {
                     self.await_first_accounts().await;
                 }
-                return Ok(());
+                return Ok(Ruling::default());
             }
-            _ => return Ok(()),
+            _ => return Ok(Ruling::default()),
         };
-        order.evidence.over_quota = self.without_room_for(&growths).await;
+        let is_move = matches!(order.change, Change::Rename { .. });
+        let ruling = self.find_room(growths, is_move).await?;
+        order.evidence.over_quota.clone_from(&ruling.lacking);
         if let Change::Create { dir, write, .. } = &mut order.change {
             *write &= !self.is_near_quota(*dir);
         }
-        Ok(())
+        Ok(ruling)
     }
 
-    pub(super) async fn is_graft_over_quota(&self, graft: &Graft) -> Result<bool, Refusal> {
+    pub(super) async fn judge_graft(self: &Rc<Self>, graft: &Graft) -> Result<Ruling, Refusal> {
         let project = self.project_in(graft.dir);
         if project == ProjectId::NONE || !matches!(graft.source, Source::Links(0)) {
-            return Ok(false);
+            return Ok(Ruling::default());
         }
-        let growth = Growth::new(project, self.amount_of(Some(graft.entry)).await?);
-        Ok(!self.without_room_for(&[growth]).await.is_empty())
+        let amount = self.amount_of(Some(graft.entry)).await?;
+        self.find_room(vec![Growth::new(project, amount, graft.entry.ino.shard())], true).await
     }
 
-    pub(super) fn gives_allowances(&self) -> bool {
+    pub(super) fn promises_room(&self) -> bool {
         self.host().level().get() >= room::LEVEL
     }
 
     pub(super) fn allowance(&self, inode: &Inode) -> Allowance {
-        if !self.gives_allowances() {
+        if !self.promises_room() {
             return Allowance::Unlimited;
         }
         if !self.fitness.room.may_grow(self.shard) {
@@ -121,7 +112,7 @@ impl Leader {
 
     pub(super) async fn show_headroom(&self, ino: Ino) -> Detail {
         if self.project_in(ino) != ProjectId::NONE && self.has_quotas() {
-            self.await_first_accounts().await;
+            self.await_recent_accounts().await;
         }
         Detail::Headroom(self.headroom(ino))
     }
@@ -135,21 +126,36 @@ impl Leader {
         }
     }
 
-    /// Room may just have been made on another shard, so it looks again before it refuses.
-    async fn without_room_for(&self, growths: &[Growth]) -> Vec<ProjectId> {
-        if growths.iter().all(|growth| growth.to == ProjectId::NONE) {
-            return Vec::new();
+    /// The figures here can only let a change in, since room may just have been made on another shard.
+    /// Nor do they do for a file that arrives whole, which may be of any size.
+    async fn find_room(
+        self: &Rc<Self>,
+        mut growths: Vec<Growth>,
+        arrives_whole: bool,
+    ) -> Result<Ruling, Refusal> {
+        growths.retain(|it| it.to != ProjectId::NONE && it.amount != Amount::default());
+        if growths.is_empty() || !self.has_quotas() {
+            return Ok(Ruling::default());
         }
-        let is_refused = |growth: &&Growth| {
-            let (left, entered) = (self.quotas_over(growth.from), self.quotas_over(growth.to));
-            entered.iter().any(|it| !left.contains(it) && growth.exceeds(&it.0, it.1))
+        let entered = |growth: &Growth| {
+            let left = self.quotas_over(growth.from);
+            self.quotas_over(growth.to).into_iter().filter(move |it| !left.contains(it))
         };
+        let exceeds = |growth: &Growth| entered(growth).any(|it| growth.exceeds(&it.0, it.1));
         self.await_first_accounts().await;
-        if !growths.iter().any(|growth| is_refused(&growth)) {
-            return Vec::new();
+        if !self.promises_room() {
+            if growths.iter().any(exceeds) {
+                self.refresh_accounts().await;
+            }
+            return Ok(Ruling::unreserved(
+                growths.into_iter().filter(exceeds).map(|it| it.to).collect(),
+            ));
         }
-        self.refresh_accounts().await;
-        growths.iter().filter(is_refused).map(|growth| growth.to).collect()
+        let is_in_doubt = |it| exceeds(it) || arrives_whole && entered(it).next().is_some();
+        if self.quotas.has_heard() && !growths.iter().any(is_in_doubt) {
+            return Ok(Ruling::default());
+        }
+        self.reserve(growths).await
     }
 
     fn growth_of_file(&self, ino: Ino, added: impl FnOnce(&Inode) -> u64) -> Vec<Growth> {
@@ -160,7 +166,7 @@ impl Leader {
                 added @ 1.. if inode.attr.nlink == 0 => added.saturating_add(inode.attr.allocated),
                 added => added,
             };
-            Growth::new(inode.project, Amount { bytes, files: 0 })
+            Growth::new(inode.project, Amount { bytes, files: 0 }, self.shard)
         }))
     }
 
@@ -197,10 +203,11 @@ impl Leader {
         if from == to {
             return Ok(Vec::new());
         }
+        let shards = [moved, other.unwrap_or(moved)].map(|it| it.ino.shard());
         let (moved, other) = (self.amount_of(Some(moved)).await?, self.amount_of(other).await?);
-        let mut growths = vec![Growth { from, to, amount: moved - other }];
+        let mut growths = vec![Growth { from, to, amount: moved - other, shard: shards[0] }];
         if mode == RenameMode::Exchange {
-            growths.push(Growth { from: to, to: from, amount: other - moved });
+            growths.push(Growth { from: to, to: from, amount: other - moved, shard: shards[1] });
         }
         Ok(growths)
     }

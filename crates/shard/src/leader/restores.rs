@@ -74,7 +74,7 @@ impl Leader {
         let sender = Sender { session: NOBODY, keeps: Keeps::Nothing, searches: None };
         let (mut pins, mut coordinator) = (self.pins(), Coordinator::new(&self));
         let (mut order, deadline) = (as_link(&graft), self.host().now() + PATIENCE);
-        let is_over_quota = self.is_graft_over_quota(&graft).await?;
+        let ruling = self.judge_graft(&graft).await?;
         while !self.map.is_cut_off() && self.host().now() < deadline {
             self.check()?;
             let mut draft = self.rehearsal();
@@ -82,7 +82,7 @@ impl Leader {
                 Ok(outcome) if outcome.is_err() || draft.footprint.changed.is_empty() => {
                     return self.confirm().await.map(|()| outcome);
                 }
-                Ok(_) | Err(Stall::Prepare(_)) if is_over_quota => {
+                Ok(_) | Err(Stall::Prepare(_)) if !ruling.lacking.is_empty() => {
                     return self.confirm().await.map(|()| Err(Errno::DQUOT));
                 }
                 rehearsed => rehearsed.err(),

@@ -48,9 +48,10 @@ impl Leader {
 
     async fn carry_out(self: Rc<Self>, submit: Submit) -> Result<Receipt, Refusal> {
         let mut order = self.order_for(submit);
-        if self.has_quotas() {
-            Box::pin(self.judge_by_quotas(&mut order)).await?;
-        }
+        let _holds_room = match self.has_quotas() {
+            true => Some(Box::pin(self.judge_by_quotas(&mut order)).await?),
+            false => None,
+        };
         let sender = Sender::keeping_all(order.session);
         let deadline = self.host().now() + PATIENCE;
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
@@ -128,7 +129,7 @@ impl Leader {
         let is_mkdir = matches!(&change, Change::Create { inode, .. } if inode.kind == Kind::Dir);
         let may_spread = is_mkdir && self.phase.get() == Phase::Serving;
         let home = may_spread.then(|| self.choose_home()).flatten();
-        let is_promised = matches!(change, Change::Flush { .. }) && self.gives_allowances();
+        let is_promised = matches!(change, Change::Flush { .. }) && self.promises_room();
         Order {
             session: header.session,
             seq,

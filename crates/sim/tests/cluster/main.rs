@@ -24,6 +24,7 @@ mod reads;
 mod recoveries;
 mod releases;
 mod repairs;
+mod reservations;
 mod restarts;
 mod restores;
 mod rollbacks;

@@ -19,32 +19,32 @@ use crate::{
 };
 
 /// The length of [`big`].
-const BIG: u64 = 40_000;
+pub const BIG: u64 = 40_000;
 
 impl Stage {
-    async fn mkdir(&self, dir: Ino, label: &str) -> Ino {
+    pub async fn mkdir(&self, dir: Ino, label: &str) -> Ino {
         self.c.make(dir, &name(label), Kind::Dir, 0).await.unwrap()
     }
 
-    async fn mkdir_elsewhere(&self, dir: Ino, label: &str) -> Ino {
+    pub async fn mkdir_elsewhere(&self, dir: Ino, label: &str) -> Ino {
         self.directory_away_from(dir, label, &[self.leader_of(dir).await]).await
     }
 
-    async fn save(&self, dir: Ino, label: &str) -> Result<Ino, Errno> {
+    pub async fn save(&self, dir: Ino, label: &str) -> Result<Ino, Errno> {
         self.a.put(dir, &name(label), 0, big(1)).await
     }
 
-    async fn shift(&self, from: Ino, label: &str, to: Ino) -> Result<(), Errno> {
+    pub async fn shift(&self, from: Ino, label: &str, to: Ino) -> Result<(), Errno> {
         self.b.rename((from, &name(label)), (to, &name(label)), RenameMode::Replace).await.map(drop)
     }
 
-    async fn limit(&self, top: Ino, bytes: Option<u64>, files: Option<u64>) {
+    pub async fn limit(&self, top: Ino, bytes: Option<u64>, files: Option<u64>) {
         self.accountant().set(top, |it| (it.bytes, it.files) = (bytes, files)).await.unwrap();
         self.accountant().settle(|_| ()).await.unwrap();
     }
 
     /// Checks each quota's count, and `du`, against a walk through a mount.
-    async fn check_counts(&self) {
+    pub async fn check_counts(&self) {
         for Standing { quota, used } in self.accountant().settle(|_| ()).await.unwrap().quotas {
             let (mut walked, mut dirs, mut seen) = (Amount::default(), vec![quota.top], Vec::new());
             while let Some(dir) = dirs.pop() {

@@ -1,0 +1,192 @@
+//! What the council's leader knows of the room under quotas: the shards' reports, and its own reservations.
+//! None of it is logged.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_wire::{
+    ProjectId, ShardId,
+    map::ClusterMap,
+    quota::{Accounts, Amount, Growth, Poll, ShareAccounts, Shared, Ticket, add_to},
+};
+
+pub struct Books {
+    reports: BTreeMap<ShardId, Report>,
+    sum: Accounts,
+    last_poll: Poll,
+    /// The latest poll that each shard has yet to answer.
+    unanswered: BTreeMap<ShardId, Poll>,
+    /// Those among them that have not been told.
+    pub to_nudge: Vec<(ShardId, Poll)>,
+    reservations: BTreeMap<(ShardId, Ticket), Reservation>,
+}
+
+#[derive(Default)]
+struct Report {
+    index: u64,
+    accounts: Accounts,
+    answered: Poll,
+}
+
+struct Reservation {
+    growths: Vec<Growth>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// It can be refused only by the answers to this poll.
+    Asked(Poll),
+    Held,
+    /// The change is over. Its room is held until the answers to this poll show what it took.
+    Ended(Poll),
+}
+
+impl Books {
+    pub fn new(term: u64) -> Self {
+        let (reports, sum, unanswered, to_nudge, reservations) = Default::default();
+        let last_poll = Poll { term, number: 0 };
+        Self { reports, sum, last_poll, unanswered, to_nudge, reservations }
+    }
+
+    pub fn enter(&mut self, map: &ClusterMap, report: ShareAccounts) {
+        let ShareAccounts { shard, index, accounts, answers, under_way, .. } = report;
+        if !map.shards.contains_key(&shard) {
+            return;
+        }
+        let kept = self.reports.entry(shard).or_default();
+        kept.answered = kept.answered.max(answers);
+        if self.unanswered.get(&shard).is_some_and(|poll| *poll <= kept.answered) {
+            self.unanswered.remove(&shard);
+        }
+        if kept.index <= index {
+            kept.index = index;
+            self.sum.merge(&accounts);
+            self.sum.deduct(&std::mem::replace(&mut kept.accounts, accounts));
+            self.sum.outer.retain(|project, _| map.quotas.contains_key(project));
+            self.sum.is_counting = self.reports.values().any(|it| it.accounts.is_counting);
+        }
+
+        let (poll, mut charged) = (self.next_poll(), Vec::new());
+        self.reservations.retain(|(judge, ticket), Reservation { growths, stage }| {
+            let is_over = *judge == shard && under_way.has_ended(*ticket);
+            match *stage {
+                Stage::Asked(_) => !is_over,
+                Stage::Held if is_over => {
+                    *stage = Stage::Ended(poll);
+                    charged.extend(growths.iter().map(|it| it.shard));
+                    true
+                }
+                Stage::Held => true,
+                Stage::Ended(poll) => growths.iter().any(|it| {
+                    self.reports.get(&it.shard).is_some_and(|report| report.answered < poll)
+                }),
+            }
+        });
+        self.ask(charged, poll);
+    }
+
+    pub fn share_with(&self, map: &ClusterMap, shard: ShardId) -> Shared {
+        let mut others = self.sum.clone();
+        self.reports.get(&shard).inspect(|own| others.deduct(&own.accounts));
+        let is_whole = self.reports.len() == map.shards.len();
+        Shared { others, is_whole, poll: self.unanswered.get(&shard).copied() }
+    }
+
+    /// Holds the room, or gives the projects that lack it. `None` until enough is known.
+    pub fn reserve(
+        &mut self,
+        map: &ClusterMap,
+        key: (ShardId, Ticket),
+        growths: &[Growth],
+    ) -> Option<Vec<ProjectId>> {
+        // Shards then send no reports.
+        if map.quotas.is_empty() {
+            return Some(Vec::new());
+        }
+        let asked =
+            Reservation { growths: growths.to_vec(), stage: Stage::Asked(self.next_poll()) };
+        let Stage::Asked(poll) = self.reservations.entry(key).or_insert(asked).stage else {
+            return Some(Vec::new());
+        };
+        if self.reports.len() < map.shards.len() {
+            let unheard = map.shards.keys().filter(|it| !self.reports.contains_key(it));
+            self.ask(unheard.copied().collect(), poll);
+            return None;
+        }
+        let used = self.sum.totals();
+        let held = self.with_reservations(used.clone());
+        let tight =
+            BTreeSet::from_iter(growths.iter().flat_map(|it| self.exceeded(map, it, &held)));
+        if tight.is_empty() {
+            self.reservations.entry(key).and_modify(|it| it.stage = Stage::Held);
+            return Some(Vec::new());
+        }
+        let late = self.may_have_made_room(&tight, poll);
+        if !late.is_empty() {
+            self.ask(late, poll);
+            return None;
+        }
+        // If only reservations are in the way, their changes may yet fail.
+        let lacking = growths.iter().filter(|it| !self.exceeded(map, it, &used).is_empty());
+        Some(Vec::from_iter(lacking.map(|it| it.to))).filter(|it| !it.is_empty())
+    }
+
+    fn with_reservations(
+        &self,
+        mut totals: BTreeMap<ProjectId, Amount>,
+    ) -> BTreeMap<ProjectId, Amount> {
+        let (mut moves, all) = (BTreeMap::new(), self.reservations.values());
+        for growth in
+            all.filter(|it| !matches!(it.stage, Stage::Asked(_))).flat_map(|it| &it.growths)
+        {
+            add_to(&mut moves, (growth.from, growth.to), growth.amount);
+        }
+        for ((from, to), amount) in moves {
+            self.sum.entered(from, to).into_iter().for_each(|it| add_to(&mut totals, it, amount));
+        }
+        totals
+    }
+
+    fn exceeded(
+        &self,
+        map: &ClusterMap,
+        growth: &Growth,
+        totals: &BTreeMap<ProjectId, Amount>,
+    ) -> Vec<ProjectId> {
+        let mut projects = self.sum.entered(growth.from, growth.to);
+        projects.retain(|project| {
+            let used = totals.get(project).copied().unwrap_or_default();
+            map.quotas.get(project).is_some_and(|quota| growth.exceeds(quota, used))
+        });
+        projects
+    }
+
+    /// The shards that have something under these quotas, and have not answered the poll.
+    fn may_have_made_room(&self, quotas: &BTreeSet<ProjectId>, poll: Poll) -> Vec<ShardId> {
+        let is_inside =
+            |it: &&ProjectId| self.sum.lineage(**it).iter().any(|it| quotas.contains(it));
+        let inside = BTreeSet::from_iter(self.sum.outer.keys().filter(is_inside).chain(quotas));
+        let has_any = |Accounts { used, outer, .. }: &Accounts| {
+            inside.iter().any(|it| used.contains_key(it) || outer.contains_key(it))
+        };
+        let late =
+            self.reports.iter().filter(|(_, it)| it.answered < poll && has_any(&it.accounts));
+        late.map(|(shard, _)| *shard).collect()
+    }
+
+    /// A shard that owes an earlier answer hears of this poll in the reply to that.
+    fn ask(&mut self, shards: Vec<ShardId>, poll: Poll) {
+        for shard in shards {
+            let owed = self.unanswered.entry(shard).or_insert_with(|| {
+                self.to_nudge.push((shard, poll));
+                poll
+            });
+            *owed = poll.max(*owed);
+        }
+    }
+
+    fn next_poll(&mut self) -> Poll {
+        self.last_poll.number += 1;
+        self.last_poll
+    }
+}
