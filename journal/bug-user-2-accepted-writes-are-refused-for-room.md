@@ -40,6 +40,9 @@ An older mount knows no allowance, so all this begins at format level 8.
 
 None of them was built.
 
+At first the mounts shared all that the overdrafts could hold. The test then failed in two of its first four runs: three stores of five had gaps too small for the last chunk.
+The shares now leave out the two largest overdrafts, and a quarter of the rest.
+
 ## What is left
 
 - Stores into a mapping are still lost in a full cluster, and `msync`, `fsync` and `close` say so. FUSE does not ask before a page is first stored into, so they could be refused only along with loads.

@@ -60,6 +60,7 @@ impl Client {
         }
         let placed = async {
             let memory = self.admit(&open, data.len(), Source::Call(None), false).await?;
+            open.check()?;
             let kept = file.buffer.borrow().as_ref().map(|it| (it.session, it.size));
             let (session, size) = kept.ok_or(Errno::IO)?;
             if at.is_some_and(|at| at != size) {

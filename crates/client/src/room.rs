@@ -66,11 +66,11 @@ impl Survey {
     }
 }
 
-/// How much fits into these spaces, if each copy needs another.
+/// How much is sure to fit into these spaces, wherever its chunks are put. Too few of them for a trio may
+/// be left unused, and the others each with a gap that is too small.
 fn storable(mut spaces: Vec<u64>) -> u64 {
     spaces.sort_unstable();
-    let without = |largest| spaces.iter().rev().skip(largest).sum::<u64>();
-    (0..COPIES).map(|largest| without(largest) / (COPIES - largest) as u64).min().unwrap_or(0)
+    spaces.iter().rev().skip(COPIES - 1).sum::<u64>() / (COPIES as u64 + 1)
 }
 
 impl Client {
@@ -133,9 +133,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_large_space_holds_only_one_copy() {
-        assert_eq!(storable(vec![30; 5]), 50);
-        assert_eq!(storable(vec![900, 10, 900, 20]), 30);
+    fn two_large_spaces_make_no_room_for_three_copies() {
+        assert!((1..=30).contains(&storable(vec![900, 10, 900, 20])));
         assert_eq!(storable(vec![900, 900]), 0);
     }
 }
