@@ -7,6 +7,7 @@ mod foreign;
 mod held;
 pub mod import;
 mod nfs4_acl;
+mod provenance;
 pub mod rm;
 pub mod warm;
 
@@ -17,7 +18,10 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::ExitCode,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use anyhow::Result;
@@ -131,6 +135,10 @@ impl Pass {
         );
         if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// If two daemons serve an inode, it has two device numbers. Its change time then tells it from a

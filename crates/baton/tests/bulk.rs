@@ -60,6 +60,31 @@ fn a_copy_that_would_harm_its_source_or_another_file_is_refused() {
 }
 
 #[test]
+fn a_copy_overwrites_none_of_its_sources() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        cd mnt/0; mkdir -p pk/pk out; cp ../../tree/big pk/f; echo inner >pk/pk/f; ln pk/f out/f
+        refused 'another of the sources' baton cp -r pk/. .
+        refused 'another of the sources' baton cp -r ../1/pk/. .
+        mv out/f out/g; echo other >pk/g
+        refused 'another of the sources' baton cp -r pk/. out
+        for copy in f pk/f out/f; do cmp ../../tree/big $copy; done"#
+    ));
+}
+
+#[test]
+fn two_files_are_copied_onto_hard_links_only_if_they_are_equal() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        mkdir v4 mnt/0/out; cp tree/big v4/1; head -c 3M /dev/urandom >v4/2
+        echo old >mnt/0/out/1; ln mnt/0/out/{{1,2}}
+        refused 'hard link' baton cp -r v4/. mnt/0/out
+        cmp mnt/1/out/1 v4/1 || cmp mnt/1/out/1 v4/2
+        seq 400000 | tee v4/1 >v4/2; baton cp -r v4/. mnt/0/out; diff -r v4 mnt/1/out"#
+    ));
+}
+
+#[test]
 fn a_parallel_removal_takes_only_what_it_was_given_and_may_remove() {
     Cluster::up().sh(&format!(
         r#"{PRELUDE}
@@ -67,6 +92,7 @@ fn a_parallel_removal_takes_only_what_it_was_given_and_may_remove() {
         refused 'add -r' baton rm mnt/0/kept
         refused 'own name' baton rm -r mnt/0/kept/.
         refused 'own name' baton rm -r mnt/0/kept/a/../
+        refused 'not a directory' baton rm -r mnt/0/kept/big/
         refused 'not inside' baton rm -r mnt/0
         refused 'not inside' baton rm -r mnt/0/kept tree
         refused 'No such file' baton rm -r mnt/0/kept 'mnt/0/old '

@@ -16,10 +16,7 @@ use rustix::{
     process::geteuid,
 };
 
-use super::{BLOCK, foreign::ACCESS_ACL, held::Held};
-
-/// A file up to this size takes about as long to look at as to read.
-const ALWAYS_READ: u64 = 64 * 1024;
+use super::{BLOCK, foreign::ACCESS_ACL, held::Held, provenance};
 
 /// Makes `to`, which must not exist.
 pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Held> {
@@ -72,27 +69,22 @@ pub fn compare_contents(original: &Held, copy: &Held) -> io::Result<()> {
     {
         return Err(differs());
     }
-    if original.metadata.is_file() {
-        let (source, copy) = (File::open(original.path())?, File::open(copy.path())?);
-        let (mut wanted, mut found) = (Vec::new(), Vec::new());
-        while read_block(&source, &mut wanted)? | read_block(&copy, &mut found)? {
-            if wanted != found {
-                return Err(differs());
-            }
-        }
+    if original.metadata.is_file()
+        && !are_equal(&File::open(original.path())?, &File::open(copy.path())?)?
+    {
+        return Err(differs());
     }
     Ok(())
 }
 
-/// Whether a copy with the right attributes should be read all the same. A program can set an mtime
-/// back, but not a ctime.
-pub fn is_worth_reading(original: &Held, copy: &Held) -> bool {
-    let millis = |it: &Held| {
-        i128::from(it.metadata.ctime()) * 1000 + i128::from(it.metadata.ctime_nsec()) / 1_000_000
-    };
-    // Lustre keeps whole seconds, and others take their times from the kernel's tick.
-    let grain = if original.metadata.ctime_nsec() == 0 { 1000 } else { 10 };
-    original.metadata.len() <= ALWAYS_READ || millis(original) + grain >= millis(copy)
+pub fn are_equal(source: &File, copy: &File) -> io::Result<bool> {
+    let (mut wanted, mut found) = (Vec::new(), Vec::new());
+    while read_block(source, &mut wanted)? | read_block(copy, &mut found)? {
+        if wanted != found {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// False at the end of the file.
@@ -200,7 +192,7 @@ pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
         chmod(&to, Mode::from_raw_mode(original.mode))?;
     }
     let times = Timestamps {
-        last_access: Timespec { tv_sec: wanted.atime(), tv_nsec: wanted.atime_nsec() },
+        last_access: provenance::atime(original),
         last_modification: Timespec { tv_sec: wanted.mtime(), tv_nsec: wanted.mtime_nsec() },
     };
     utimensat(CWD, &to, &times, AtFlags::empty())?;

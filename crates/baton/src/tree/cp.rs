@@ -1,11 +1,13 @@
 //! `baton cp`: copies trees as `cp -r` does, many files at a time.
 
+mod overlaps;
+
 use std::{
     collections::HashSet,
     ffi::OsStr,
     fs::File,
     io,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -19,10 +21,11 @@ use rustix::{
     io::Errno,
 };
 
+use self::overlaps::Overlaps;
 use super::{
     Pass, Progress, copy,
-    directory::{Directory, limit_depth, split},
-    is_same, is_within,
+    directory::{Directory, has_slash, limit_depth, split},
+    is_same, is_within, lock,
 };
 
 #[derive(clap::Args)]
@@ -60,11 +63,12 @@ struct Job<'a> {
 pub fn run(args: &Args) -> Result<ExitCode> {
     baton_os::raise_file_limit();
     // A mistake in any path copies nothing.
-    let (mut jobs, mut copies) = (Vec::new(), HashSet::new());
+    let (mut jobs, mut copies, mut overlaps) = (Vec::new(), HashSet::new(), Overlaps::default());
     for path in &args.sources {
         let job = plan(args, path).with_context(|| format!("cannot copy {path:?}"))?;
         let to = &job.ends[1].1;
         ensure!(copies.insert(to.clone()), "two sources would both be copied to {to:?}");
+        overlaps.add_source(&job.ends[0].1)?;
         jobs.push(job);
     }
     let pass = Pass::run(Progress::Bytes(&args.sources), args.jobs, |pass| {
@@ -73,7 +77,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             |job| job.path.into(),
             |job| {
                 let [from, to] = job.ends.each_ref().map(|(dir, path)| (dir, split(path).1));
-                entry(pass, job.path, job.kind, from, to)
+                entry(pass, &overlaps, job.path, job.kind, from, to)
             },
         );
     })?;
@@ -81,7 +85,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 fn plan<'a>(args: &Args, path: &'a Path) -> Result<Job<'a>> {
-    let has_slash = |it: &Path| it.as_os_str().as_bytes().ends_with(b"/");
     let from = if args.recursive && !has_slash(path) { path.into() } else { path.canonicalize()? };
     let from_dir = Directory::at(split(&from).0)?;
     let kind = from_dir.kind_of(split(&from).1)?;
@@ -103,10 +106,17 @@ fn plan<'a>(args: &Args, path: &'a Path) -> Result<Job<'a>> {
     Ok(Job { path, kind, ends: [(from_dir, from), (to_dir, to)] })
 }
 
-fn entry(pass: &Pass, path: &Path, kind: FileType, from: Place, to: Place) -> io::Result<()> {
+fn entry(
+    pass: &Pass,
+    overlaps: &Overlaps,
+    path: &Path,
+    kind: FileType,
+    from: Place,
+    to: Place,
+) -> io::Result<()> {
     match kind {
-        FileType::Directory => return directory(pass, path, &from.0.child(from.1)?, to),
-        FileType::RegularFile => file(pass, from, to)?,
+        FileType::Directory => return directory(pass, overlaps, path, &from.0.child(from.1)?, to),
+        FileType::RegularFile => file(pass, overlaps, from, to)?,
         FileType::Symlink => link(from, to)?,
         _ => {
             let node = statat(from.0, from.1, AtFlags::SYMLINK_NOFOLLOW)?;
@@ -117,7 +127,13 @@ fn entry(pass: &Pass, path: &Path, kind: FileType, from: Place, to: Place) -> io
     Ok(())
 }
 
-fn directory(pass: &Pass, path: &Path, from: &Directory, (parent, name): Place) -> io::Result<()> {
+fn directory(
+    pass: &Pass,
+    overlaps: &Overlaps,
+    path: &Path,
+    from: &Directory,
+    (parent, name): Place,
+) -> io::Result<()> {
     let (mode, entries) = (permissions(from.metadata()?.mode()), from.entries()?);
     limit_depth(path)?;
     // It must be ours to fill, whatever it is in the end.
@@ -127,10 +143,11 @@ fn directory(pass: &Pass, path: &Path, from: &Directory, (parent, name): Place) 
         Err(error) => return Err(error.into()),
     };
     let to = parent.child(name)?;
+    overlaps.ensure_no_source(&to.metadata()?)?;
     pass.each(
         &entries,
         |(name, _)| path.join(name),
-        |(name, kind)| entry(pass, &path.join(name), *kind, (from, name), (&to, name)),
+        |(name, kind)| entry(pass, overlaps, &path.join(name), *kind, (from, name), (&to, name)),
     );
     if !lent.is_empty() {
         fchmod(to.reopen()?, Mode::from_raw_mode(to.metadata()?.mode()) - lent)?;
@@ -138,7 +155,7 @@ fn directory(pass: &Pass, path: &Path, from: &Directory, (parent, name): Place) 
     Ok(())
 }
 
-fn file(pass: &Pass, from: Place, to: Place) -> io::Result<()> {
+fn file(pass: &Pass, overlaps: &Overlaps, from: Place, to: Place) -> io::Result<()> {
     // Either name may be a pipe's by now.
     let open = |(dir, name): Place, flags, mode| {
         openat(dir, name, flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, mode)
@@ -147,21 +164,29 @@ fn file(pass: &Pass, from: Place, to: Place) -> io::Result<()> {
     let source = open(from, OFlags::RDONLY, Mode::empty())?;
     let original = source.metadata()?;
     let create = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
-    let copy = match open(to, create, permissions(original.mode())) {
-        Err(Errno::EXIST) => {
-            if !to.0.kind_of(to.1)?.is_file() {
-                return Err(io::Error::other("what is in its copy's place is no plain file"));
-            }
-            let copy = open(to, OFlags::WRONLY, Mode::empty())?;
-            if is_same(&source.metadata()?, &copy.metadata()?) {
-                return Err(io::Error::other("it and its copy are the same file"));
-            }
-            copy.set_len(0)?;
-            copy
-        }
-        made => made?,
-    };
-    copy::bytes(&source, &copy, &pass.bar)
+    match open(to, create, permissions(original.mode())) {
+        Err(Errno::EXIST) => {}
+        made => return copy::bytes(&source, &made?, &pass.bar),
+    }
+    if !to.0.kind_of(to.1)?.is_file() {
+        return Err(io::Error::other("what is in its copy's place is no plain file"));
+    }
+    let copy = open(to, OFlags::WRONLY, Mode::empty())?;
+    let found = copy.metadata()?;
+    if is_same(&source.metadata()?, &found) {
+        return Err(io::Error::other("it and its copy are the same file"));
+    }
+    overlaps.ensure_no_source(&found)?;
+    let is_overwritten = overlaps.is_overwritten(&found);
+    let mut is_overwritten = lock(&is_overwritten);
+    if !std::mem::replace(&mut *is_overwritten, true) {
+        copy.set_len(0)?;
+        return copy::bytes(&source, &copy, &pass.bar);
+    }
+    match copy::are_equal(&source, &open(to, OFlags::RDONLY, Mode::empty())?)? {
+        true => Ok(()),
+        false => Err(io::Error::other("its copy is a hard link to a different file's; remove it")),
+    }
 }
 
 fn link(from: Place, (dir, name): Place) -> io::Result<()> {

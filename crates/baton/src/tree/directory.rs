@@ -93,6 +93,10 @@ pub fn split(path: &Path) -> (&Path, &OsStr) {
     (OsStr::from_bytes(dir).as_ref(), OsStr::from_bytes(name))
 }
 
+pub fn has_slash(path: &Path) -> bool {
+    path.as_os_str().as_bytes().ends_with(b"/")
+}
+
 /// Descriptors know no limit on depth, but the stack does.
 pub fn limit_depth(path: &Path) -> io::Result<()> {
     match path.as_os_str().len() < libc::PATH_MAX as usize {

@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -29,7 +29,7 @@ use super::{
     directory::limit_depth,
     foreign::{NARROWED, Tally},
     held::{Held, Identity},
-    is_within,
+    is_within, lock, provenance,
 };
 use crate::dev::mounts;
 
@@ -43,8 +43,8 @@ It says which attributes it has left behind, such as Lustre's layouts. An NFSv4 
 becomes a mode that grants nobody more than the list did.
 
 Run it again after an interruption, or to catch up. Files in DEST that differ from SRC's are
-replaced, and others are left alone. A file over 64 KiB whose size and times show no change is not
-read, unless you add --verify.
+replaced, and others are left alone. A file over 64 KiB whose inode number, size and times show no
+change is not read, unless you add --verify.
 
 Examples:
   baton import /nfs/shows /mnt/farm/shows
@@ -204,13 +204,14 @@ impl Import<'_> {
     fn file(&self, original: &Held, dir: &Held, name: &OsStr) -> io::Result<Identity> {
         if let Some(copy) = dir.child_if_any(name)?
             && copy::compare_attributes(original, &copy).is_ok()
-            && let reads = (self.verifies || copy::is_worth_reading(original, &copy))
+            && let reads = (self.verifies || provenance::is_in_doubt(original, &copy))
             && (!reads || copy::compare_contents(original, &copy).is_ok())
             && self.stands_for(&copy, original)
         {
             self.unread.fetch_add((!reads).into(), Relaxed);
             self.count_bytes(original);
-            return Ok(copy.identity());
+            let lacks_mark = provenance::lacks_mark(original, &copy);
+            return Ok(if lacks_mark { copy::attributes(original, copy)? } else { copy }.identity());
         }
         let copy = replace(dir, name, |draft| {
             let copy = copy::contents(original, draft, &self.pass.bar)?;
@@ -291,10 +292,6 @@ impl Import<'_> {
     fn count_bytes(&self, Held { metadata, .. }: &Held) {
         self.pass.bar.inc(if metadata.is_file() { metadata.len() } else { 0 });
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Makes it if it is missing.

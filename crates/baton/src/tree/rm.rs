@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, FileType, unlinkat};
 
 use super::{
     Pass, Progress,
-    directory::{Directory, limit_depth, split},
+    directory::{Directory, has_slash, limit_depth, split},
 };
 use crate::dev::mounts;
 
@@ -66,6 +66,8 @@ fn find(args: &Args, path: &Path) -> Result<Option<(Directory, FileType)>> {
     };
     ensure!(mounts::is_baton(dir.metadata()?.dev())?, "it is not inside a BatonFS mount");
     ensure!(args.recursive || !kind.is_dir(), "it is a directory; add -r");
+    // A shell's completion puts one after a link to a directory too.
+    ensure!(!has_slash(path) || path.is_dir(), "it is not a directory");
     Ok(Some((dir, kind)))
 }
 

@@ -170,6 +170,18 @@ fn a_catch_up_sees_a_large_file_that_was_changed_under_its_old_mtime() {
 }
 
 #[test]
+fn a_catch_up_sees_look_alike_files_in_a_renamed_directory() {
+    run(
+        &Cluster::up(),
+        "mkdir -p src/{v1,v2}; for v in v1 v2; do head -c 70000 /dev/urandom >src/$v/frame; done
+        touch -d 2020-01-01 src/*/frame; sleep 1.1; baton import src mnt/0/to
+        mv src/{v1,old}; mv src/{v2,v1}; mv src/{old,v2}
+        baton import src mnt/0/to; diff -r src mnt/1/to
+        baton import src mnt/2/to | grep '2 files show no change'; baton import --check src mnt/3/to",
+    );
+}
+
+#[test]
 fn a_name_cannot_forge_a_line_of_the_report_of_an_import() {
     run(
         &Cluster::up(),
