@@ -209,7 +209,7 @@ fn an_import_from_lustre_leaves_its_layouts_behind_and_catches_up_without_readin
         r#"baton import src mnt/0/to >said
         grep 'Left behind lustre.lov on 1 ' said; cmp src/frame mnt/1/to/frame
         test "$(getfattr -m - mnt/1/to/frame | tail -n +2 | xargs)" = 'trusted.note user.note'
-        echo rot | dd of=mnt/1/to/frame conv=notrunc; touch -r src/frame mnt/1/to/frame
+        echo rot | dd of=mnt/1/to/frame conv=notrunc; touch -mr src/frame mnt/1/to/frame
         baton import later mnt/0/to >said; grep '1 files show no change' said"#,
     );
     assert_eq!(reads.load(Relaxed), 0);
