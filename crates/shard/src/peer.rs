@@ -1,7 +1,7 @@
 //! What shard roles ask of each other, mostly to carry out transactions.
 
 use baton_wire::{
-    Ino, ProjectId, SessionId, ShardId, call, cast,
+    Ino, ProjectId, SessionId, ShardId, Since, call, cast,
     fs::Name,
     shard::{Answer, Detour, Refusal},
 };
@@ -21,11 +21,14 @@ pub struct Sight {
 }
 call!(600, Shard, Sight => Result<Sighted, Refusal>);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighted {
     pub sighting: Sighting,
     /// The highest expiry number that the shard has logged. Nothing needs it: the prepare checks again.
     pub expiry: u64,
+    /// The projects in which the inode has names.
+    #[serde(with = "Since::<8>")]
+    pub named_in: Vec<ProjectId>,
 }
 
 /// Recalls the tokens that the steps touch, then logs an intent.
@@ -106,7 +109,7 @@ pub struct Relayed(pub Detour);
 call!(605, Shard, Relayed => Result<Answer, Refusal>);
 
 /// Has an inode join the project of a directory, if it still has this name there. The receiver sights
-/// that for itself, so a late copy does no harm. Gives the inode's project afterwards, if it exists.
+/// that for itself, so a late copy does no harm. Gives the name's project afterwards, if the inode exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inherit {
     pub dir: Ino,

@@ -20,7 +20,7 @@ use baton_wire::{
 };
 
 use super::{Leader, waits::Flights};
-use crate::state::{inode::Inode, records::Space};
+use crate::state::{inode::Inode, links::Link, records::Space};
 
 /// How much longer a shard waits with its next report if its own counts stand still.
 const IDLE_GAP: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ pub struct Quotas {
     poll: Cell<Poll>,
     answered: Cell<Poll>,
     pub under_way: RefCell<UnderWay>,
-    pub transfers: Flights<Ino, Option<ProjectId>>,
+    pub transfers: Flights<(Ino, Link), Option<ProjectId>>,
 }
 
 impl Quotas {

@@ -17,6 +17,7 @@ use crate::{
         change::Sighting,
         draft::Stall,
         intents::{self, Prepare},
+        links,
         steps::Step,
     },
 };
@@ -36,8 +37,18 @@ impl Leader {
                 None => inode.claimed,
             });
             if !is_in_doubt {
+                let is_told = self.host().level().get() >= links::LEVEL;
+                let named_in = inode
+                    .iter()
+                    .filter(|_| is_told)
+                    .flat_map(|it| it.projects_of_names())
+                    .collect();
                 let sighting = Sighting::of(self.records(), inode, name.as_ref());
-                return Ok(Sighted { sighting, expiry: self.records().expiries().fenced });
+                return Ok(Sighted {
+                    sighting,
+                    expiry: self.records().expiries().fenced,
+                    named_in,
+                });
             }
             self.await_claims(ino).await;
         }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use baton_wire::{
     Ino, ProjectId,
-    fs::{CHUNK_MAX, Entry, Extent, Name, RenameMode},
+    fs::{CHUNK_MAX, Entry, Extent, Kind, Name, RenameMode},
     quota::{self, Amount, Growth, Headroom},
     restore::{Graft, Source},
     room::{self, Allowance},
@@ -79,7 +79,8 @@ impl Leader {
         if project == ProjectId::NONE || !matches!(graft.source, Source::Links(0)) {
             return Ok(Ruling::default());
         }
-        let amount = self.amount_of(Some(graft.entry)).await?;
+        let attr = self.look(graft.entry.ino, None).await?.attr;
+        let amount = attr.as_ref().map(Amount::of).unwrap_or_default();
         self.find_room(vec![Growth::new(project, amount, graft.entry.ino.shard())], true).await
     }
 
@@ -200,24 +201,37 @@ impl Leader {
         Sighting { entry: other, project: to, .. }: Sighting,
         mode: RenameMode,
     ) -> Result<Vec<Growth>, Refusal> {
-        if from == to {
+        if from == to || other == Some(moved) {
             return Ok(Vec::new());
         }
-        let shards = [moved, other.unwrap_or(moved)].map(|it| it.ino.shard());
-        let (moved, other) = (self.amount_of(Some(moved)).await?, self.amount_of(other).await?);
-        let mut growths = vec![Growth { from, to, amount: moved - other, shard: shards[0] }];
+        let growth = async |Entry { ino, kind }, from, to| {
+            let Sighting { attr, project, .. } = self.look(ino, None).await?;
+            let amount = attr.as_ref().map(Amount::of).unwrap_or_default();
+            let is_linked = kind != Kind::Dir && attr.is_some_and(|it| it.nlink > 1);
+            // Its other names may have it counted where it goes, or keep it counted where it was.
+            let (from, freed) =
+                if is_linked { (project, Amount::default()) } else { (from, amount) };
+            Ok::<_, Refusal>((Growth { from, to, amount, shard: ino.shard() }, freed))
+        };
+        let (forth, leaving) = growth(moved, from, to).await?;
+        let Some(other) = other else { return Ok(vec![forth]) };
+        let (back, displaced) = growth(other, to, from).await?;
+        let mut growths = vec![Growth { amount: forth.amount - displaced, ..forth }];
         if mode == RenameMode::Exchange {
-            growths.push(Growth { from: to, to: from, amount: other - moved, shard: shards[1] });
+            growths.push(Growth { amount: back.amount - leaving, ..back });
         }
         Ok(growths)
     }
 
-    /// A file is in one project, whatever names it has. During a recount, two in one tree may differ.
+    /// Whether the file has no name under the directory's quota. During a recount, two in one tree may differ.
     async fn is_across_an_edge(&self, dir: Ino, ino: Ino) -> Result<bool, Refusal> {
         let differ = async || {
-            let projects = [self.look(ino, None).await?.project, self.project_in(dir)];
-            let [file, dir] = projects.map(|it| self.map.get().quotas.get(&it).copied());
-            Ok::<_, Refusal>(file != dir)
+            let named = self.projects_of_names(ino).await?;
+            let quota = |project| self.map.get().quotas.get(&project).copied();
+            Ok::<_, Refusal>(
+                !named.is_empty()
+                    && named.into_iter().all(|it| quota(it) != quota(self.project_in(dir))),
+            )
         };
         if !differ().await? {
             return Ok(false);
@@ -226,13 +240,21 @@ impl Leader {
         Ok(!self.is_any_counting() && differ().await?)
     }
 
-    fn project_in(&self, ino: Ino) -> ProjectId {
-        self.records().inode(ino).map_or(ProjectId::NONE, |inode| inode.inner_project())
+    async fn projects_of_names(&self, ino: Ino) -> Result<Vec<ProjectId>, Refusal> {
+        if ino.shard() == self.shard {
+            return Ok(self
+                .records()
+                .inode(ino)
+                .map(|it| it.projects_of_names())
+                .unwrap_or_default());
+        }
+        let sighted =
+            self.call_shard(ino.shard(), &Sight { ino, name: None }, PEER_PATIENCE).await?;
+        Ok(sighted.named_in.into_iter().chain([sighted.sighting.project]).collect())
     }
 
-    async fn amount_of(&self, entry: Option<Entry>) -> Result<Amount, Refusal> {
-        let Some(Entry { ino, .. }) = entry else { return Ok(Amount::default()) };
-        Ok(self.look(ino, None).await?.attr.as_ref().map(Amount::of).unwrap_or_default())
+    fn project_in(&self, ino: Ino) -> ProjectId {
+        self.records().inode(ino).map_or(ProjectId::NONE, |inode| inode.inner_project())
     }
 
     async fn look(&self, ino: Ino, name: Option<&Name>) -> Result<Sighting, Refusal> {

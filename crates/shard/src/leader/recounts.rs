@@ -14,6 +14,7 @@ use crate::{
     peer::{Inherit, Sight},
     state::{
         Command,
+        links::Link,
         projects::{self, RECOUNT_MAX, Recount, Tops, Transfer},
     },
 };
@@ -89,14 +90,19 @@ impl Leader {
         self.propose(Command::Recount { dir, recount, through }).await.map(drop)
     }
 
-    /// One at a time for each inode, so that an older sighting cannot be logged after a newer one.
+    /// One at a time for each name, so that an older sighting cannot be logged after a newer one.
     pub async fn inherit(self: Rc<Self>, ask: Inherit) -> Result<Option<ProjectId>, Refusal> {
-        self.quotas.transfers.join_or_start(&self, ask.ino, self.clone().log_transfer(ask)).await
+        let link = self.records().link(ask.dir, ask.name.cookie());
+        self.quotas
+            .transfers
+            .join_or_start(&self, (ask.ino, link), self.clone().log_transfer(ask, link))
+            .await
     }
 
     async fn log_transfer(
         self: Rc<Self>,
         Inherit { dir, name, ino }: Inherit,
+        link: Link,
     ) -> Result<Option<ProjectId>, Refusal> {
         let Some(inode) = self.records().inode(ino) else {
             return self.confirm().await.map(|()| None);
@@ -106,12 +112,15 @@ impl Leader {
         let (place, from, to) = (inode.place, inode.project, sighting.project);
         let _no_new_claims = self.starving.join(ino);
         self.outwait_claims(ino).await;
-        if from != to && sighting.entry.is_some_and(|entry| entry.ino == ino) {
-            self.propose(Command::Transfer(Transfer { ino, place, from, to })).await?;
+        if self.records().project_of_name(&inode, link) != to
+            && sighting.entry.is_some_and(|entry| entry.ino == ino)
+        {
+            let lost = inode.links.lost;
+            self.propose(Command::Transfer(Transfer { ino, place, from, to, link, lost })).await?;
         } else {
             self.confirm().await?;
         }
-        Ok(self.records().inode(ino).map(|it| it.project))
+        Ok(self.records().inode(ino).map(|it| self.records().project_of_name(&it, link)))
     }
 
     async fn outwait_claims(&self, ino: Ino) {

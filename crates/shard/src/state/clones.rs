@@ -143,7 +143,13 @@ pub fn run_graft(draft: &mut Draft, graft: &Graft, evidence: &Evidence) -> Resul
             return Err(Errno::NOENT.into());
         }
         Source::Name(old) => vec![
-            Step::Move { ino, to: place, owner: None, project },
+            Step::Move {
+                ino,
+                to: place,
+                owner: None,
+                project,
+                from: draft.records.link(dir, old.cookie()),
+            },
             Step::Bind { dir, name: old, was: Some(entry), to: None, project },
         ],
     };

@@ -56,7 +56,13 @@ pub fn run(draft: &mut Draft, fix: &Fix) -> Result<(), Halt> {
             }
             draft.modify(ino)?.attr.nlink = nlink;
             reclaim::dequeue_orphan(draft, ino)?;
-            vec![Step::Move { ino, to: place, owner: None, project: draft.load(ino)?.project }]
+            vec![Step::Move {
+                ino,
+                to: place,
+                owner: None,
+                project: draft.load(ino)?.project,
+                from: None,
+            }]
         }
         Fix::MakeShelter { name } => {
             let (kind, dir) = (Kind::Dir, Ino::ROOT);

@@ -6,7 +6,7 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{owners::Owner, promises::Promise};
+use super::{links::Links, owners::Owner, promises::Promise};
 
 pub const PERMISSION_BITS: u16 = 0o7777;
 pub const SET_UID: u16 = 0o4000;
@@ -53,6 +53,8 @@ pub struct Inode {
     /// For a directory with a quota, the project that it hands down instead.
     #[serde(with = "Since::<7>")]
     pub top_of: Option<ProjectId>,
+    #[serde(with = "Since::<8>")]
+    pub links: Links,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +100,7 @@ impl Inode {
             owner: None,
             project: ProjectId::NONE,
             top_of: None,
+            links: Links::default(),
         }
     }
 

@@ -16,6 +16,7 @@ pub mod fixes;
 mod forgetting;
 pub mod inode;
 pub mod intents;
+pub mod links;
 pub mod locks;
 mod namespace;
 pub mod owners;

@@ -58,8 +58,11 @@ pub fn link(
     require_vacant(draft, place)?;
     let kind = sight(draft, evidence, ino, None)?.0.kind;
     let project = draft.load(place.0)?.inner_project();
-    let steps =
-        vec![Step::Link { ino, project }, bind(place, project, None, Some(Entry { ino, kind }))];
+    let link = draft.records.link(place.0, place.1.cookie());
+    let steps = vec![
+        Step::Link { ino, project, link },
+        bind(place, project, None, Some(Entry { ino, kind })),
+    ];
     let attr = carry_out(draft, evidence, steps)?.ok_or(Errno::IO)?;
     Ok(Detail::Made { attr, write: None })
 }
@@ -77,8 +80,9 @@ pub fn remove(
     check_expected(Some(entry), victim)?;
     let dir = draft.load(place.0)?;
     let (owner, project) = (required_owner(&dir.attr, caller), dir.inner_project());
+    let link = draft.records.link(place.0, place.1.cookie());
     let steps =
-        vec![Step::Unlink { ino: entry.ino, owner }, bind(place, project, Some(entry), None)];
+        vec![Step::Unlink { ino: entry.ino, owner, link }, bind(place, project, Some(entry), None)];
     carry_out(draft, evidence, steps)?;
     Ok(Detail::Done)
 }
@@ -112,15 +116,21 @@ pub fn rename(
         vec![bind(from, left, other, other), bind(to, entered, other, other)]
     } else {
         let owner = required_owner(&draft.load(from.0)?.attr, caller);
-        let mut steps =
-            vec![Step::Move { ino: moved.ino, to: (to.0, to.1.cookie()), owner, project: entered }];
+        let [old, new] = [from, to].map(|(dir, name)| draft.records.link(dir, name.cookie()));
+        let mut steps = vec![Step::Move {
+            ino: moved.ino,
+            to: (to.0, to.1.cookie()),
+            owner,
+            project: entered,
+            from: old,
+        }];
         // The victim goes before the names do: it may be the very directory that `moved` leaves.
         let owner = required_owner(&to_dir, caller);
         steps.extend(other.map(|Entry { ino, .. }| match mode {
             RenameMode::Exchange => {
-                Step::Move { ino, to: (from.0, from.1.cookie()), owner, project: left }
+                Step::Move { ino, to: (from.0, from.1.cookie()), owner, project: left, from: new }
             }
-            _ => Step::Unlink { ino, owner },
+            _ => Step::Unlink { ino, owner, link: new },
         }));
         steps.push(bind(from, left, Some(moved), other.filter(|_| mode == RenameMode::Exchange)));
         steps.push(bind(to, entered, other, Some(moved)));

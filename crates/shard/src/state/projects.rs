@@ -1,17 +1,18 @@
 //! Which project each inode belongs to, and what each project takes on this shard.
 //!
-//! An inode joins its directory's project with each name that it is given. When a directory comes to hand
+//! An inode joins its directory's project with each name that it is given, as `links` details. When a directory comes to hand
 //! down another project, it gets a *recount*, which goes through its names in steps. No project changes
 //! under a prepared transaction, so a name is either there for the recount or made with the new project.
 
 use std::collections::BTreeMap;
 
-use baton_wire::{Errno, Ino, ProjectId, fs::Kind, quota::Amount};
+use baton_wire::{Errno, Ino, ProjectId, Since, fs::Kind, quota::Amount};
 use serde::{Deserialize, Serialize};
 
 use super::{
     draft::Draft,
     inode::Inode,
+    links::{self, Link},
     records::{Key, Records, Space},
 };
 
@@ -41,6 +42,11 @@ pub struct Transfer {
     pub place: Option<(Ino, u64)>,
     pub from: ProjectId,
     pub to: ProjectId,
+    #[serde(with = "Since::<8>")]
+    pub link: Link,
+    /// How many names the inode had lost.
+    #[serde(with = "Since::<8>")]
+    pub lost: u64,
 }
 
 /// What an inode adds to a project's count.
@@ -138,9 +144,10 @@ pub fn altered_tops(records: Records, new: &Tops) -> Vec<Inode> {
     dirs.into_keys().filter_map(|ino| records.inode(ino)).filter(differs).collect()
 }
 
-pub fn transfer(draft: &mut Draft, Transfer { ino, place, from, to }: Transfer) {
-    if draft.load(ino).is_ok_and(|it| (it.place, it.project) == (place, from) && !it.has_claims()) {
-        let _was_just_loaded = join(draft, ino, to);
+pub fn transfer(draft: &mut Draft, Transfer { ino, place, from, to, link, lost }: Transfer) {
+    let is_as_sighted = |it: &Inode| (it.place, it.project, it.links.lost) == (place, from, lost);
+    if draft.load(ino).is_ok_and(|it| is_as_sighted(it) && !it.has_claims()) {
+        let _was_just_loaded = links::put(draft, ino, link, link, to);
     }
 }
 
@@ -161,11 +168,12 @@ pub fn recount(draft: &mut Draft, dir: Ino, mut recount: Recount, through: u64) 
     let Ok(project) = draft.load(dir).map(Inode::inner_project) else { return draft.delete(key) };
     let entries = records.entries(dir, recount.after, RECOUNT_MAX);
     for (name, entry) in &entries {
-        let is_held = |it: &Inode| it.project != project && it.has_claims();
+        let link = records.link(dir, name.cookie());
+        let is_held = |it: &Inode| records.project_of_name(it, link) != project && it.has_claims();
         if name.cookie() > through || draft.load(entry.ino).is_ok_and(is_held) {
             return draft.put(key, &recount);
         }
-        let _may_be_elsewhere = join(draft, entry.ino, project);
+        let _may_be_elsewhere = links::put(draft, entry.ino, link, link, project);
         recount.after = name.cookie();
     }
     if entries.len() < RECOUNT_MAX { draft.delete(key) } else { draft.put(key, &recount) }

@@ -81,6 +81,8 @@ pub enum Space {
     Forgotten = 30,
     /// Node: it has not been forgotten, although its number is no higher than that.
     Outstayer = 31,
+    /// Inode, directory, cookie: the project that this name is in.
+    Link = 32,
 }
 
 const NUMBERS_MAX: usize = 5;

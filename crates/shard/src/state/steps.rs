@@ -13,7 +13,8 @@ use super::{
     clones,
     draft::{Draft, Halt, Stall, verdict},
     inode::Inode,
-    projects, reclaim,
+    links::{self, Link},
+    reclaim,
     records::{Space, Xattrs},
 };
 
@@ -42,9 +43,16 @@ pub enum Step {
         ino: Ino,
         #[serde(with = "Since::<7>")]
         project: ProjectId,
+        #[serde(with = "Since::<8>")]
+        link: Link,
     },
     /// Counts one name fewer. A directory must be empty.
-    Unlink { ino: Ino, owner: Option<u32> },
+    Unlink {
+        ino: Ino,
+        owner: Option<u32>,
+        #[serde(with = "Since::<8>")]
+        link: Link,
+    },
     /// Notes that the inode is now named in that directory, at that cookie.
     Move {
         ino: Ino,
@@ -52,6 +60,8 @@ pub enum Step {
         owner: Option<u32>,
         #[serde(with = "Since::<7>")]
         project: ProjectId,
+        #[serde(with = "Since::<8>")]
+        from: Link,
     },
     /// Does nothing, but only one transaction in the cluster can have it prepared.
     LockMoves,
@@ -138,16 +148,21 @@ fn check(draft: &mut Draft, step: &Step) -> Result<(), Halt> {
 fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
     match step {
         Step::Bear { seed, .. } => return Ok(Some(bear(draft, seed))),
-        Step::Link { ino, project } => {
-            projects::join(draft, *ino, *project)?;
-            return Ok(Some(link(draft, *ino)?));
+        Step::Link { ino, project, link: new } => {
+            let attr = link(draft, *ino)?;
+            links::put(draft, *ino, *new, *new, *project)?;
+            return Ok(Some(attr));
         }
         Step::Bind { dir, name, was, to, .. } => bind(draft, *dir, name, *was, *to)?,
-        Step::Unlink { ino, owner } => unlink(draft, *ino, *owner)?,
-        Step::Move { ino, to, owner, project } => {
+        Step::Unlink { ino, owner, link } => {
+            unlink(draft, *ino, *owner)?;
+            links::remove(draft, *ino, *link)?;
+        }
+        Step::Move { ino, to, owner, project, from } => {
             check_owner(draft.load(*ino)?, *owner)?;
-            projects::join(draft, *ino, *project)?;
+            links::put(draft, *ino, *from, Some(*to), *project)?;
             let inode = draft.modify(*ino)?;
+            inode.links.lost += u64::from(from.is_some());
             inode.place = Some(*to);
             if inode.attr.kind == Kind::Dir {
                 inode.attr.parent = to.0;
@@ -155,7 +170,8 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
         }
         Step::Adopt { ino, links, place, project } => {
             clones::adopt(draft, *ino, *links, *place)?;
-            projects::join(draft, *ino, *project)?;
+            let link = draft.records.link(place.0, place.1);
+            links::put(draft, *ino, link, link, *project)?;
         }
         Step::LockMoves => {}
     }

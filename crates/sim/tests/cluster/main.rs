@@ -15,6 +15,7 @@ mod later_formats;
 mod leases;
 mod limits;
 mod link_counts;
+mod linked_quotas;
 mod metadata;
 mod pieces;
 mod prefetch;

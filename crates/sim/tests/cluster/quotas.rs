@@ -43,19 +43,24 @@ impl Stage {
         self.accountant().settle(|_| ()).await.unwrap();
     }
 
+    pub async fn walk_below(&self, top: Ino) -> Amount {
+        let (mut walked, mut dirs, mut seen) = (Amount::default(), vec![top], Vec::new());
+        while let Some(dir) = dirs.pop() {
+            for (_, entry) in self.c.list(dir).await.unwrap() {
+                if !seen.contains(&entry.ino) {
+                    seen.push(entry.ino);
+                    walked = walked + Amount::of(&self.c.stat(entry.ino).await.unwrap());
+                    dirs.extend((entry.kind == Kind::Dir).then_some(entry.ino));
+                }
+            }
+        }
+        walked
+    }
+
     /// Checks each quota's count, and `du`, against a walk through a mount.
     pub async fn check_counts(&self) {
         for Standing { quota, used } in self.accountant().settle(|_| ()).await.unwrap().quotas {
-            let (mut walked, mut dirs, mut seen) = (Amount::default(), vec![quota.top], Vec::new());
-            while let Some(dir) = dirs.pop() {
-                for (_, entry) in self.c.list(dir).await.unwrap() {
-                    if !seen.contains(&entry.ino) {
-                        seen.push(entry.ino);
-                        walked = walked + Amount::of(&self.c.stat(entry.ino).await.unwrap());
-                        dirs.extend((entry.kind == Kind::Dir).then_some(entry.ino));
-                    }
-                }
-            }
+            let walked = self.walk_below(quota.top).await;
             let sums = self.accountant().add_up(quota.top, async |_| true).await.unwrap();
             assert_eq!([used, sums.directories[0].total], [walked; 2], "{quota:?}");
         }
