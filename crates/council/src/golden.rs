@@ -6,7 +6,7 @@ use crate::{
     Founder,
     agent::identity::Identity,
     messages::{CheckIn, Disclaim, Forward, Register, Report, Vouch},
-    recover::messages::{AdoptCharter, GiveUp, Inquest, Outlived, RefoundShards},
+    recover::messages::{AdoptCharter, GetLife, GiveUp, Inquest, Outlived, RefoundShards},
     state::{Charter, Command, Row},
 };
 
@@ -27,6 +27,7 @@ fn golden_messages_of_agents() {
         GiveUp,
         RefoundShards,
         Inquest,
+        GetLife,
         AdoptCharter
     ];
     check_messages(calls.into_iter().chain(types![Outlived]));

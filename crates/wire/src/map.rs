@@ -258,6 +258,10 @@ impl NodeInfo {
         self.standing != Standing::Removed && (self.stores || is_mounted)
     }
 
+    pub fn is_storage_member(&self) -> bool {
+        self.stores && self.standing != Standing::Removed
+    }
+
     /// A storage node that is in touch, and that no operator has set aside.
     pub fn is_serving(&self) -> bool {
         self.stores && self.standing == Standing::Active && !self.silent

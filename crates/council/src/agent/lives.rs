@@ -1,9 +1,9 @@
-//! The agent's part in [refounding the council](crate::recover), and in shutting out the old one.
+//! The agent's part in [refounding the council](crate::recover).
 
 use std::{io, rc::Rc, time::Duration};
 
 use baton_host::Disk;
-use baton_wire::{Address, Call, Cast, Life, ReplicaId, Role, timing::HOLD};
+use baton_wire::{Call, Life, ReplicaId, Role, recovery::Remains, timing::HOLD};
 use futures::future::join_all;
 
 use super::{Agent, Forever, Trust, disk::peers, seat::GROUP, seeds};
@@ -11,14 +11,14 @@ use crate::{
     Error,
     founding::{DIR, read_sealed, write_sealed},
     messages::CheckIn,
-    recover::messages::{AdoptCharter, Deposition, Inquest, Outlived},
-    state::{Charter, Council, Horizon},
+    recover::messages::{AdoptCharter, Deposition, Inquest},
+    state::{Charter, Council, Estate, Horizon},
 };
 
 const CHARTER: &str = "council/charter";
 const UNFINISHED_CHARTER: &str = "council/charter.new";
 /// Longer than an election, and well within the time for which a recovery first waits for the council.
-const UNHEARD_MAX: Duration = Duration::from_secs(4);
+pub const UNHEARD_MAX: Duration = Duration::from_secs(4);
 
 pub fn read_charter(disk: &dyn Disk) -> io::Result<Option<Charter>> {
     read_sealed(disk, CHARTER)
@@ -30,15 +30,8 @@ impl Agent {
         self.rpc.serve(move |_, inquest: Inquest| agent.clone().depose(inquest));
         let agent = self.clone();
         self.rpc.serve(move |_, AdoptCharter(charter)| agent.clone().adopt(charter));
-        let agent = self.clone();
-        self.rpc.listen(move |_, Outlived(life)| {
-            if life > agent.life() {
-                agent.fail(Error::Removed);
-            }
-        });
         self.rpc.restrict(Inquest::METHOD, &[Role::Admin]);
         self.rpc.restrict(AdoptCharter::METHOD, &[Role::Admin]);
-        self.rpc.restrict(Outlived::METHOD, &[Role::Council]);
     }
 
     /// No council of an earlier life than this may be served or believed.
@@ -51,9 +44,12 @@ impl Agent {
         self.version() > 0 && self.history.borrow().map().life == self.life()
     }
 
-    /// Lost seats that were only cut off are still a majority of their own council, until they hear this.
-    pub(super) fn dismiss(&self, leader: Address) {
-        self.rpc.cast(leader, &Outlived(self.life()));
+    /// The council replica on this disk, and the state that its whole log leads to.
+    pub(super) fn stored_seat(&self) -> Option<(Remains, Estate)> {
+        let (groups, council) = (self.groups.get()?, Council::default());
+        let (_, remains) = groups.remains().pop()?;
+        groups.foresee(GROUP, &council);
+        Some((remains, council.state().estate()))
     }
 
     /// While no council answers, tells the seats where this node listens. Those that are left may have
@@ -98,12 +94,7 @@ impl Agent {
                 .map_err(|error| self.fail(error))
                 .ok()?;
         }
-        let seat = self.groups.get().and_then(|groups| {
-            let (_, remains) = groups.remains().pop()?;
-            let council = Council::default();
-            groups.foresee(GROUP, &council);
-            Some((remains, council.state().estate()))
-        });
+        let seat = self.stored_seat();
         let (identity, history) = (self.identity.borrow(), self.history.borrow());
         let (map, is_trusted) = (history.map(), self.trust.get() != Trust::Distrusted);
         Some(Box::new(Deposition {

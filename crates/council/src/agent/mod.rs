@@ -5,6 +5,7 @@ mod excuses;
 pub mod identity;
 mod lives;
 mod reports;
+mod rivals;
 mod routes;
 mod salvage;
 mod seat;
@@ -118,6 +119,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     agent.serve_own_roles();
     agent.serve_testimony();
     agent.serve_recovery();
+    agent.serve_dismissals();
     let nudges = agent.listen_for_nudges();
     agent.listen_for_probation(&nudges);
     let member = async {
@@ -133,6 +135,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     let tasks = [
         member.boxed_local(),
         agent.seek_vouchers().boxed_local(),
+        agent.ask_the_silent().boxed_local(),
         agent.record_excuses().boxed_local(),
         agent.keep_seat().boxed_local(),
         agent.watch_vitals().boxed_local(),

@@ -19,6 +19,7 @@ use crate::{
     LABEL_MAX,
     leader::{Answer, Leader},
     messages::{CheckIn, Disclaim, Forward, Register, Report},
+    recover::messages::GetLife,
 };
 
 /// How long a call is held in the hope of an election's end, so that callers do not spin.
@@ -31,7 +32,8 @@ const HINT_AGE_MAX: Duration = Duration::from_secs(1);
 /// An honest mount has a few small requests in hand. Any more could queue in front of renewals.
 const RATION: Ration = Ration { requests: 32, bytes: 64 * 1024, largest: 16 * 1024 };
 /// The calls whose answers tell a node that it was removed. It may make no others.
-const FOR_THE_REMOVED: [u16; 8] = [
+const FOR_THE_REMOVED: [u16; 9] = [
+    GetLife::METHOD,
     Nudge::METHOD,
     Join::METHOD,
     Renew::METHOD,

@@ -21,6 +21,7 @@ use futures::future::join_all;
 use super::{Agent, Forever, Trust};
 use crate::{
     messages::{Testimony, Vouch, Witness},
+    recover::messages::GetLife,
     state::QUORUM,
 };
 
@@ -44,6 +45,7 @@ pub fn testify_to_nothing(rpc: &Rpc, seats: Vec<Seed>) {
         })
     });
     rpc.serve(move |_, GetAwaited| ready(Awaited { nodes: Vec::new(), seats: seats.clone() }));
+    rpc.serve(|_, GetLife| ready(Life::default()));
     rpc.restrict(Vouch::METHOD, &[Role::Council]);
     rpc.restrict(GetAwaited::METHOD, &[Role::Admin]);
 }
@@ -124,16 +126,29 @@ impl Agent {
                 return tracing::warn!(
                     "this disk is older than the other seats remember; it will not vote"
                 );
-            } else if said(Testimony::CouncilSits) > 0 || vouchers + 1 < QUORUM {
+            } else if said(Testimony::CouncilSits) > 0 || vouchers + 1 < self.quorum() {
                 enough_since = None;
+            } else if enough_since.is_none() {
+                // Not sooner, since only those answers show that this node's link is up.
+                enough_since = Some(now);
+                self.wait_while_outlived().await;
+                continue;
             } else if vouchers + 1 >= answers.len()
-                || now - *enough_since.get_or_insert(now) >= GRACE
+                || enough_since.is_some_and(|since| now - since >= GRACE)
             {
                 self.set_trust(Trust::Trusted);
             }
             self.host().sleep(PAUSE).await;
             wait = (wait + PAUSE).min(WAIT_LONGEST);
         }
+    }
+
+    /// A council that was refounded on two nodes has fewer than five voters until machines are added.
+    fn quorum(&self) -> usize {
+        let logged = self.groups.get().and_then(|groups| groups.remains().pop());
+        let logged = logged.into_iter().flat_map(|(_, remains)| remains.electorates);
+        let chartered = self.charter.borrow().as_ref().map(|charter| charter.founders());
+        logged.chain(chartered).map(|voters| voters.len() / 2 + 1).fold(QUORUM, usize::min)
     }
 
     /// Of any two seats, the later to join has the other on its disk. So the seats on this disk and

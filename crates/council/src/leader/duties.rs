@@ -3,11 +3,11 @@
 //! Each duty is a loop that compares the state with what it should be. A proposal that fails is
 //! therefore not an error: either the term is over, or the next turn makes it again.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use baton_consensus::Members;
 use baton_wire::{
-    Address, Role,
+    Address, Life, Role,
     council::Nudge,
     map::Standing,
     timing::{HOLD, LEASE},
@@ -186,15 +186,22 @@ impl Leader {
         version
     }
 
-    /// A node that was away while the seats changed may know nobody who can point to us.
+    /// A node that was away while the seats changed may know nobody who can point to us. Nor may a
+    /// workstation whose session a recovery has ended.
     async fn call_the_silent(&self) {
         loop {
             self.host().sleep(CALL_SILENT_EVERY).await;
             let state = self.council.state();
             let version = state.map().version;
-            for (&node, info) in &state.map().nodes {
-                if info.silent && info.standing != Standing::Removed {
+            let mounted = BTreeSet::from_iter(live_sessions(state.map()).map(|it| it.node));
+            let is_refounded = state.map().life > Life::default();
+            for (&node, info) in
+                state.map().nodes.iter().filter(|it| it.1.standing != Standing::Removed)
+            {
+                if info.silent {
                     self.rpc.cast(Address { node, role: Role::Council }, &Nudge { version });
+                } else if is_refounded && !info.stores && !mounted.contains(&node) {
+                    self.rpc.cast(Address { node, role: Role::Mount }, &Nudge { version });
                 }
             }
         }

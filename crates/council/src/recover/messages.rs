@@ -55,7 +55,12 @@ pub struct Deposition {
 pub struct AdoptCharter(pub Charter);
 call!(743, Council, AdoptCharter => bool);
 
-/// Tells a node that leads a council that it has been removed, by the council of this life.
+/// Tells a seat of an earlier council that it has been removed, by the council of this life.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Outlived(pub Life);
 cast!(744, Outlived);
+
+/// Asks an agent for the latest life that it knows of. A removed node may ask too, and is [`Outlived`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLife;
+call!(746, Council, GetLife => Life);

@@ -15,12 +15,13 @@ use baton_wire::{
     Call, NodeId, ReplicaId, ShardId, TrioId,
     admin::{Denied, GetAwaited, GetMap, WriteOff},
     council::Led,
-    map::{ClusterMap, Standing, VOTERS},
+    map::{ClusterMap, NodeInfo, Standing, VOTERS},
     recovery::Remains,
+    store::COPIES,
 };
 use futures::future::join_all;
 
-use self::messages::{GiveUp, RefoundShards};
+use self::messages::{GetLife, GiveUp, RefoundShards};
 use crate::state::{Horizon, holders};
 
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
@@ -90,6 +91,11 @@ pub enum Refused {
         "it takes three storage nodes to save anything; add machines with `baton invite`, and run this again"
     )]
     TooFewNodes,
+    #[error(
+        "it takes three storage nodes that are in service and have room; {}, or add machines with \
+         `baton invite`, and run this again", .0.join(", ")
+    )]
+    TooFewInService(Vec<String>),
     #[error("shard {0} has been refounded so often that its inode numbers have run out")]
     Exhausted(ShardId),
     #[error("the council does not answer; run this again")]
@@ -108,11 +114,11 @@ impl Recovery<'_> {
     /// Finds out what [`Self::carry_out`] would cost, and changes nothing.
     pub async fn assess(&self) -> Result<Damage, Refused> {
         let (council, map) = match self.map().await {
-            Ok(map) => {
+            Ok(map) if !self.is_outlived(&map).await => {
                 self.check_lost(&map, Horizon::of(&map)).await?;
                 (CouncilDamage::None, map)
             }
-            Err(_) => self.assess_council().await?,
+            _ => self.assess_council().await?,
         };
         let shards = match council {
             CouncilDamage::None => {
@@ -147,13 +153,21 @@ impl Recovery<'_> {
             }
             let orders = shards::orders(&map, &stricken);
             if self.rpc.host().now() > deadline {
-                return Err(orders.err().unwrap_or(Refused::Unsettled));
+                return Err(orders
+                    .err()
+                    .or_else(|| lack_of_stores(&map))
+                    .unwrap_or(Refused::Unsettled));
             }
             self.ask(&RefoundShards(orders?)).await?;
             self.ask(&WriteOff { trios }).await?;
             refounded.extend(stricken.into_keys());
             self.rpc.host().sleep(PAUSE).await;
         }
+    }
+
+    /// Whether a run that was cut short has left some node with a promise to shun this map's council.
+    async fn is_outlived(&self, map: &ClusterMap) -> bool {
+        self.ask_each(self.survivors(map), &GetLife).await.values().any(|life| *life > map.life)
     }
 
     async fn check_lost(&self, map: &ClusterMap, horizon: Horizon) -> Result<(), Refused> {
@@ -173,8 +187,7 @@ impl Recovery<'_> {
 
     /// The storage nodes that are not lost.
     fn survivors<'a>(&'a self, map: &'a ClusterMap) -> impl Iterator<Item = NodeId> + 'a {
-        let nodes =
-            map.nodes.iter().filter(|(_, it)| it.stores && it.standing != Standing::Removed);
+        let nodes = map.nodes.iter().filter(|(_, it)| it.is_storage_member());
         nodes.map(|(node, _)| *node).filter(|node| !self.lost.contains(node))
     }
 
@@ -226,6 +239,19 @@ impl Recovery<'_> {
             async |node| Some((node, self.rpc.call(node, request, NODE_PATIENCE).await.ok()?));
         join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
+}
+
+/// Says what each node needs, if too few can take the places of a lost trio's members.
+fn lack_of_stores(map: &ClusterMap) -> Option<Refused> {
+    let remedy = |(node, info): (&NodeId, &NodeInfo)| match info.standing {
+        Standing::Maintenance => Some(format!("run `baton maintenance {node} --end`")),
+        Standing::Draining => Some(format!("run `baton drain {node} --cancel`")),
+        _ if info.silent => Some(format!("start node {node} with its own disk")),
+        _ => info.full.then(|| format!("free some space on node {node}")),
+    };
+    let members = map.nodes.iter().filter(|(_, info)| info.is_storage_member());
+    let remedies = Vec::from_iter(members.clone().filter_map(remedy));
+    (members.count() - remedies.len() < COPIES).then_some(Refused::TooFewInService(remedies))
 }
 
 /// Whether these replicas of a group can elect a leader among themselves, and commit.

@@ -63,9 +63,13 @@ impl Recovery<'_> {
         }
     }
 
+    /// Where an earlier run has left the seats unknown, any survivor may have a replica.
     pub(super) fn stricken_by_map(&self, map: &ClusterMap) -> BTreeMap<ShardId, usize> {
         let survivors = BTreeSet::from_iter(self.survivors(map));
         let counts = map.shards.iter().map(|(shard, info)| {
+            if info.seats.are_unknown() {
+                return (*shard, survivors.len().min(QUORUM - 1));
+            }
             let left = info.seats.members.iter().filter(|it| survivors.contains(&it.node));
             (*shard, left.filter(|it| map.nodes[&it.node].has(**it)).count())
         });

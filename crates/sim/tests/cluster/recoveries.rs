@@ -1,5 +1,10 @@
 //! `baton recover` and `fsck --repair`, after more disks are destroyed than a group can bear.
 
+mod halfway;
+mod policy;
+mod returns;
+mod versions;
+
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},

@@ -16,7 +16,7 @@ use baton_wire::{
 use crate::script::{A, MINUTE, ROOT, SECOND, Stage, big, play};
 
 /// Takes a node's place, in one of its roles.
-pub fn steal(stage: &Stage, node: NodeId, role: Role) -> Rpc {
+pub fn steal(stage: &baton_sim::Cluster, node: NodeId, role: Role) -> Rpc {
     stage.world.kill(node);
     Rpc::new(stage.world.host(node, role))
 }

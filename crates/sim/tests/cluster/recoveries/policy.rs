@@ -1,0 +1,144 @@
+//! What operators had decided while the council's surviving seats were away.
+
+use baton_snapshot::Frozen;
+use baton_wire::{
+    Errno, Level,
+    admin::{FinishUpgrade, Invite, InviteLimited},
+    limits::Limits,
+    map::Quota,
+    quota::SetQuota,
+    store::Ping,
+};
+
+use super::*;
+use crate::trust::steal;
+
+/// The last two seats miss these decisions. A blackout then destroys the other three.
+async fn decide_and_lose<T>(cluster: &Cluster, decisions: impl Future<Output = T>) -> T {
+    let seats = nodes_of(&cluster.map().await.council);
+    seats[3..].iter().for_each(|node| cluster.world.power_cut(*node));
+    let (outcome, lost) = (decisions.await, &seats[..3]);
+    destroy(cluster, lost);
+    for node in cluster.nodes().into_iter().filter(|node| cluster.stores(*node)) {
+        cluster.world.power_cut(node);
+        cluster.start(node);
+    }
+    if try_recover(cluster, lost).await == Err(Refused::TooFewNodes) {
+        join(cluster).await;
+    }
+    recover(cluster, lost).await;
+    cluster.world.sleep(3 * SECOND).await;
+    outcome
+}
+
+async fn add_workstation(cluster: &Cluster, is_read_only: bool) -> NodeId {
+    let invite = Invite { node: NodeId(cluster.nodes().len() as u32), endpoint: String::new() };
+    assert!(cluster.ask(InviteLimited(Limits { is_read_only }, invite)).await);
+    let node = cluster.add(None);
+    cluster.mount(node).stat(ROOT).await.unwrap();
+    node
+}
+
+async fn drain(cluster: &Cluster, node: NodeId) {
+    cluster.ask(SetStanding { node, standing: Standing::Removed }).await.unwrap();
+}
+
+/// `None` if the node does not even mount.
+async fn write_on(cluster: &Cluster, node: NodeId) -> Option<Result<(), Errno>> {
+    let (mount, own) = (cluster.mount(node), name(&node.to_string()));
+    let made = cluster.world.timeout(30 * SECOND, mount.make(ROOT, &own, Kind::File, 0)).await;
+    made.map(|made| made.map(drop))
+}
+
+#[test]
+fn recovery_keeps_the_decisions_that_any_survivor_had_heard_of() {
+    tell(0, 12, async |cluster| {
+        let (stolen, away) =
+            (add_workstation(cluster, false).await, add_workstation(cluster, false).await);
+        [stolen, away].into_iter().for_each(|node| cluster.world.power_cut(node));
+        let (map, mount) = (cluster.map().await, cluster.mount(NodeId(11)));
+        let shot = loop {
+            let made = mount.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+            if keeps_majority(&map.shards[&made.shard()].seats, &nodes_of(&map.council)) {
+                break made;
+            }
+            mount.remove(ROOT, &name("shot"), true).await.unwrap();
+        };
+        mount.put(shot, &name("scene"), 0, "delivered".into()).await.unwrap();
+        let decisions = async {
+            let snapshot = cluster.snapshots().await.take("delivery").await.unwrap();
+            mount.remove(shot, &name("scene"), false).await.unwrap();
+            let quota = Quota { bytes: Some(1 << 30), files: None, is_exceeded: false, top: shot };
+            cluster.ask(SetQuota { was: None, quota }).await.unwrap();
+            let reader = add_workstation(cluster, true).await;
+            drain(cluster, stolen).await;
+            (snapshot, reader)
+        };
+        let (snapshot, reader) = decide_and_lose(cluster, decisions).await;
+
+        let map = cluster.map().await;
+        assert_eq!(map.snapshot_named("delivery"), Some(snapshot));
+        let listed = cluster.snapshots().await.children(Frozen { snapshot, ino: shot }).await;
+        assert_eq!(listed.map(|children| children.len()), Ok(1));
+        assert!(map.quota_on(shot).is_some());
+        [stolen, away].into_iter().for_each(|node| cluster.start(node));
+        assert_eq!(write_on(cluster, reader).await, Some(Err(Errno::ROFS)));
+        assert_eq!(write_on(cluster, stolen).await, None);
+        assert_eq!(write_on(cluster, away).await, Some(Ok(())));
+    });
+}
+
+#[test]
+fn recovery_gives_no_workstation_rights_that_only_the_lost_nodes_knew_it_to_lack() {
+    tell(0, 5, async |cluster| {
+        let add = async || add_workstation(cluster, false).await;
+        let (stolen, dismissed, away, working) =
+            (add().await, add().await, add().await, add().await);
+        [stolen, away].into_iter().for_each(|node| cluster.world.power_cut(node));
+        let decisions = async {
+            drain(cluster, stolen).await;
+            drain(cluster, dismissed).await;
+            let reader = add_workstation(cluster, true).await;
+            cluster.world.sleep(3 * SECOND).await;
+            reader
+        };
+        let reader = decide_and_lose(cluster, decisions).await;
+
+        assert_eq!(write_on(cluster, working).await, Some(Ok(())));
+        for node in [stolen, dismissed, reader, away] {
+            cluster.restart(node);
+            assert_eq!(write_on(cluster, node).await, None, "node {node}");
+        }
+        assert!(steal(cluster, stolen, Role::Mount).call(NodeId(4), &Ping, SECOND).await.is_err());
+        cluster.ask(SetStanding { node: away, standing: Standing::Active }).await.unwrap();
+        cluster.restart(away);
+        assert_eq!(write_on(cluster, away).await, Some(Ok(())));
+    });
+}
+
+#[test]
+fn recovery_needs_neither_a_council_disk_nor_a_node_that_has_kept_running() {
+    tell(0, 12, async |cluster| {
+        let (lost, expected) = prepare(cluster, |map| nodes_of(&map.council)).await;
+        destroy(cluster, &lost);
+        black_out(cluster);
+        recover(cluster, &lost).await;
+        cluster.world.sleep(MINUTE).await;
+        expect_only(cluster, &expected).await;
+    });
+}
+
+#[test]
+fn recovery_does_not_undo_the_end_of_an_upgrade() {
+    tell(0, 8, async |cluster| {
+        let next = Level(Level::NEWEST.0 + 1);
+        cluster.world.install(cluster.operator().host().node(), next);
+        for node in cluster.nodes() {
+            cluster.world.install(node, next);
+            cluster.reload(node, MILLI).await;
+            cluster.world.sleep(SECOND).await;
+        }
+        decide_and_lose(cluster, cluster.ask(FinishUpgrade(next))).await.unwrap();
+        assert_eq!(cluster.map().await.level, next);
+    });
+}

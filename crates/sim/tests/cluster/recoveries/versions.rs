@@ -1,0 +1,83 @@
+//! A shard that is refounded on replicas which lag, as mounts and snapshots see it.
+
+use baton_snapshot::Frozen;
+use baton_wire::Errno;
+
+use super::*;
+
+/// Two replicas of the root's shard miss these changes, and the cluster is then recovered on them.
+async fn undo<T>(cluster: &Cluster, changes: impl Future<Output = T>) -> T {
+    cluster.world.sleep(SECOND).await;
+    let nodes = nodes_of(&cluster.map().await.shards[&ROOT.shard()].seats);
+    let behind = nodes[3..].to_vec();
+    cluster.world.set_filter(move |it| {
+        let is_missed = it.to.role == Role::Shard && behind.contains(&it.to.node);
+        if is_missed { Verdict::Drop } else { Verdict::Pass }
+    });
+    let outcome = changes.await;
+    cluster.world.sleep(SECOND).await;
+    destroy(cluster, &nodes[..3]);
+    cluster.world.sleep(SECOND).await;
+    cluster.world.clear_filter();
+    recover(cluster, &nodes[..3]).await;
+    cluster.world.sleep(3 * SECOND).await;
+    outcome
+}
+
+/// A mount takes a lower version for a late reply, and an equal one for what it has already.
+#[test]
+fn recovery_gives_no_version_of_an_inode_out_again() {
+    tell(0, 12, async |cluster| {
+        let mount = cluster.mount(cluster.add(None));
+        let file = mount.put(ROOT, &name("frame"), 0, "pixels".into()).await.unwrap();
+        let look = async || [mount.stat(ROOT).await.unwrap(), mount.stat(file).await.unwrap()];
+        for _ in 0..2 {
+            let changes = async {
+                for size in 0..5 {
+                    mount.truncate(file, size).await.unwrap();
+                    mount.make(ROOT, &name(&size.to_string()), Kind::File, 0).await.unwrap();
+                }
+                look().await
+            };
+            for (old, new) in undo(cluster, changes).await.into_iter().zip(look().await) {
+                assert!(new.version > old.version, "{old:?} became {new:?}");
+                assert!(new.content_version > old.content_version, "{old:?} became {new:?}");
+            }
+            assert_eq!(mount.get(file).await.unwrap(), b"pixels");
+            cluster.heal_and_check(3 * MINUTE).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_snapshot_that_a_refounded_shard_has_missed_gives_an_error_and_not_older_contents() {
+    tell(0, 12, async |cluster| {
+        let (mount, reader) = (cluster.mount(cluster.add(None)), cluster.snapshots().await);
+        let changes = async {
+            mount.put(ROOT, &name("final"), 0, "pixels".into()).await.unwrap();
+            Frozen::root_of(reader.take("delivery").await.unwrap())
+        };
+        let root = undo(cluster, changes).await;
+        assert_eq!(cluster.snapshots().await.children(root).await, Err(Errno::STALE));
+        cluster.repair().await.unwrap();
+        reader.take("later").await.unwrap();
+        assert_eq!(cluster.snapshots().await.children(root).await, Err(Errno::STALE));
+    });
+}
+
+#[test]
+fn no_snapshot_is_taken_between_a_recovery_and_its_repair() {
+    tell(0, 12, async |cluster| {
+        undo(cluster, async {}).await;
+        let mut schedule = cluster.map().await.schedule;
+        schedule.every = MINUTE;
+        cluster.ask(baton_wire::snapshot::SetSchedule(schedule)).await.unwrap();
+        let reason = cluster.snapshots().await.take("early").await.unwrap_err().to_string();
+        assert!(reason.contains("baton fsck --repair"), "{reason}");
+        cluster.world.sleep(2 * MINUTE).await;
+        assert_eq!(cluster.map().await.snapshots, BTreeMap::new());
+        cluster.repair().await.unwrap();
+        cluster.world.sleep(2 * MINUTE).await;
+        assert_ne!(cluster.map().await.snapshots, BTreeMap::new());
+    });
+}
