@@ -55,6 +55,12 @@ pub trait Machine: 'static {
 
     /// Called when the group starts, and after a snapshot has replaced the table's contents.
     fn restored(&self, _table: &Table) {}
+
+    /// Adapts the part of a survivor's table from this key on, for a group that is refounded at this
+    /// index. Gives the key to go on from. After a crash it begins again, with the empty key.
+    fn refound(&self, _table: &Table, _index: u64, _from: &[u8]) -> Option<Key> {
+        None
+    }
 }
 
 /// This replica does not lead in that term, and never will again. A proposal that ends this way

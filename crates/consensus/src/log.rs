@@ -162,6 +162,14 @@ impl Log {
         self.applied = applied;
     }
 
+    /// For a replica that will never run again, whose table has been given even its uncommitted entries.
+    pub fn mark_all_applied(&mut self) {
+        if let Some(entry) = self.entries.back() {
+            self.applied.last = Point { term: entry.term, index: self.last_index() };
+            self.hard.commit = self.last_index();
+        }
+    }
+
     /// Forgets applied entries, up to index `through`, until only `keep_bytes` are left.
     pub fn trim(&mut self, through: u64, keep_bytes: u64) {
         while self.bytes > keep_bytes

@@ -16,6 +16,10 @@ pub enum NotTaken {
     #[error("the council does not answer; `baton snapshot list` will show whether it was taken")]
     NoCouncil,
     #[error(
+        "it could lack saved files, since a recovery is unfinished; run `baton fsck --repair` first"
+    )]
+    Recovering,
+    #[error(
         "it has been begun, but shard {0} does not answer, so changes that are made now may still \
          get into it; see `baton status`"
     )]
@@ -30,10 +34,13 @@ impl Reader {
             self.fetch_map().await;
             // An earlier release would not answer at all.
             if self.map.get().level < snapshot::LEVEL {
-                return Err(Declined::OldLevel);
+                return Err(Declined::OldLevel.into());
+            }
+            if self.map.get().is_recovering() {
+                return Err(NotTaken::Recovering);
             }
             let request = TakeSnapshot { name: name.into(), after: self.map.get().expiry };
-            self.map.council().call(&request).await
+            Ok(self.map.council().call(&request).await?)
         };
         let answer = self.host().timeout(PATIENCE, asking).await;
         let snapshot = answer.map_err(|_| NotTaken::NoCouncil)??;

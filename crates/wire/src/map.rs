@@ -290,6 +290,11 @@ impl ClusterMap {
         self.unrepaired().next().is_some()
     }
 
+    /// Whether some shard has yet to be refounded or repaired, so that saved files may have no name.
+    pub fn is_recovering(&self) -> bool {
+        self.awaits_repair() || self.shards.values().any(|info| info.seats.are_unknown())
+    }
+
     pub fn apply(&mut self, change: MapChange) {
         self.version += 1;
         self.turnover = self.turnover.saturating_add(self.is_turnover(&change).into());

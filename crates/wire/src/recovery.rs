@@ -9,6 +9,13 @@ use crate::{
     shard::Refusal,
 };
 
+/// How far a refounding moves a shard's log on.
+///
+/// Inode numbers come from the index, and other shards may still name the lost ones. This is eight months
+/// at 50,000 entries a second, since nothing tells how old a survivor's disk is, or how far a shard with
+/// none had got. It leaves room for seven refoundings of one shard.
+pub const INDEX_LEAP: u64 = 1 << 40;
+
 /// Asks a node what is on its disk of each shard. The reply is `None` until it has acted on this
 /// version of the map.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use baton_wire::{ReplicaId, map::Origin, recovery::Remains};
 
 use super::Groups;
 use crate::{
-    Machine, Table,
+    Key, Machine, Table,
     log::{Applied, Content, Log, Point},
     membership::Membership,
 };
@@ -69,6 +69,12 @@ impl<M: Machine> Groups<M> {
             Some((rank, stored)) => {
                 // Any of these entries may have been acknowledged.
                 apply_rest(&stored.log.borrow(), &stored.table, machine);
+                stored.log.borrow_mut().mark_all_applied();
+                let mut from = Key::default();
+                while let Some(next) = machine.refound(&stored.table, origin.index, &from) {
+                    from = next;
+                    store.limit_backlog(&stored).await;
+                }
                 store.pass_on(&stored, log_at(2 * rank + 1)).await;
             }
             None if origin.survivors.is_empty() => drop(store.begin(group, log_at(0))),

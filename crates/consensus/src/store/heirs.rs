@@ -5,6 +5,8 @@ use std::rc::Rc;
 use super::{Store, Stored, state::TableId};
 use crate::log::Log;
 
+const PASS_BYTES_MAX: u64 = 1 << 20;
+
 impl Store {
     pub fn get(&self, group: u32) -> Option<Rc<Stored>> {
         self.groups.borrow().get(&group).cloned()
@@ -12,6 +14,13 @@ impl Store {
 
     pub fn begin_hollow(&self, group: u32, log: Log) {
         self.begin_on(group, TableId::NONE, log);
+    }
+
+    /// Keeps a pass over a whole table from holding all of it in memory, and the thread for all that time.
+    pub async fn limit_backlog(self: &Rc<Self>, stored: &Stored) {
+        if stored.table.recent_bytes() > self.config.checkpoint_bytes.min(PASS_BYTES_MAX) {
+            self.clone().checkpoint().await;
+        }
     }
 
     /// Gives a stopped replica's table to the replica whose log this is. A checkpoint saves both at

@@ -32,7 +32,9 @@ impl Leader {
     ) -> Answer<Result<u64, Declined>> {
         self.confirm().await?;
         let taken = self.host().wall_clock();
-        let new = Snapshot { name, taken, is_scheduled: false, is_suspect: false };
+        // The command asks for none then, unless the recovery has begun since it looked.
+        let is_suspect = self.council.state().map().is_recovering();
+        let new = Snapshot { name, taken, is_scheduled: false, is_suspect };
         let answer = || {
             let state = self.council.state();
             match (snapshot::check_name(&new.name), state.map().snapshot_named(&new.name)) {
@@ -115,7 +117,7 @@ impl Leader {
     fn due(&self, tenure: Duration) -> Option<Command> {
         let (state, now) = (self.council.state(), self.host().wall_clock());
         let map = state.map();
-        let schedule = Some(map.schedule).filter(|it| it.is_on)?;
+        let schedule = Some(map.schedule).filter(|it| it.is_on && !map.is_recovering())?;
         let surplus = retention::surplus(&map.snapshots, &schedule);
         if !surplus.is_empty() {
             return Some(Command::DropSnapshots(surplus));

@@ -8,7 +8,7 @@ use std::{
 use baton_wire::{
     Ino, NodeId, ShardId,
     map::{ClusterMap, DiskState, Origin, Standing, VOTERS},
-    recovery::{ListRemains, Remains},
+    recovery::{INDEX_LEAP, ListRemains, Remains},
 };
 
 use super::{Recovery, Refused, can_go_on, fill_seats, removed_nodes};
@@ -16,10 +16,6 @@ use crate::state::{QUORUM, Refounding};
 
 /// More terms than a survivor can have missed, leaps after blackouts included.
 const TERM_LEAP: u64 = 1 << 32;
-/// Inode numbers come from the index, and other shards may still name the lost ones. This is eight months
-/// at 50,000 entries a second, since nothing tells how old a survivor's disk is, or how far a shard with
-/// none had got. It leaves room for seven refoundings of one shard.
-const INDEX_LEAP: u64 = 1 << 40;
 
 /// Each with the replicas that have a table, best first.
 type Stricken = BTreeMap<ShardId, Vec<Remains>>;

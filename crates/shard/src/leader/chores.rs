@@ -95,7 +95,7 @@ impl Leader {
 
     fn next_expiry_command(&self) -> Option<Command> {
         let (map, logged) = (self.map.get(), self.records().expiries());
-        let (records, snapshots) = (self.records(), Vec::from_iter(map.snapshots.keys().copied()));
+        let (records, snapshots) = (self.records(), self.snapshots_to_keep(&map));
         if map.expiry > logged.fenced
             || records.snapshots_after(&snapshots, map.expiry) != records.snapshots()
         {

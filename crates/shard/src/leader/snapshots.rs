@@ -5,6 +5,7 @@ use std::{rc::Rc, time::Duration};
 use baton_host::Set;
 use baton_wire::{
     Errno,
+    map::ClusterMap,
     shard::Refusal,
     snapshot::{self, AwaitSnapshot, Changed, ListChanged, Past, ReadPast, ReportPinned},
 };
@@ -64,6 +65,19 @@ impl Leader {
             self.inode_waits.wait(ino).await;
         }
         Ok(self.records().changed_between(ask.old, ask.new, &ask.from))
+    }
+
+    /// Those in the map, but for any that the survivors of this shard had missed when it was refounded.
+    /// Taken up now, it would show an older state than it has shown before. None is taken from then until
+    /// the repair, and by then the fence is past them all.
+    pub(super) fn snapshots_to_keep(&self, map: &ClusterMap) -> Vec<u64> {
+        let origin = map.shards.get(&self.shard).and_then(|info| info.seats.origin.as_ref());
+        let is_refounded = origin.is_some_and(|origin| !origin.is_repaired);
+        let fenced = self.records().expiries().fenced;
+        let kept = map.snapshots.iter();
+        let kept =
+            kept.filter(|(number, it)| **number <= fenced || !(is_refounded && it.is_suspect));
+        kept.map(|(number, _)| *number).collect()
     }
 
     pub(super) async fn prune_snapshots(self: Rc<Self>) -> Result<(), Refusal> {

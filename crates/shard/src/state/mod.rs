@@ -11,6 +11,7 @@ pub mod clones;
 mod content;
 mod cuts;
 pub mod draft;
+mod eras;
 pub mod extents;
 pub mod fixes;
 mod forgetting;
@@ -32,7 +33,7 @@ pub mod steps;
 #[cfg(test)]
 mod tests;
 
-use baton_consensus::{Machine, Table};
+use baton_consensus::{Key, Machine, Table};
 use baton_wire::{
     ChunkId, Ino, NodeId, SessionId, ShardId, Since, TrioId,
     fs::{Caller, Kind, Timestamp},
@@ -213,6 +214,10 @@ impl Machine for ShardMachine {
             Command::Prune => snapshots::prune(draft.records, index),
         }
         draft.commit()
+    }
+
+    fn refound(&self, table: &Table, index: u64, from: &[u8]) -> Option<Key> {
+        eras::begin(Records::of(table), index, from).map(|next| Key::from_slice(next.as_slice()))
     }
 }
 

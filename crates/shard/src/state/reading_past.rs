@@ -7,7 +7,10 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use super::records::{Key, Records, Space};
+use super::{
+    eras::timeless,
+    records::{Key, Records, Space},
+};
 
 const LIFESPANS_MAX: usize = 512;
 const CHILDREN_MAX: usize = 256;
@@ -24,11 +27,18 @@ impl Records<'_> {
         let inode = then.inode(ino).filter(|it| it.attr.nlink > 0).ok_or(Errno::STALE)?;
         let (xattrs, children, extents, cut, next) = Default::default();
         let last_named_in = inode.place.map(|(dir, _)| dir);
-        let mut past =
-            Past { attr: inode.attr, last_named_in, xattrs, children, extents, cut, next };
+        let mut past = Past {
+            attr: timeless(inode.attr),
+            last_named_in,
+            xattrs,
+            children,
+            extents,
+            cut,
+            next,
+        };
         let child = |(name, entry): (Name, Entry)| {
             let inode = (entry.ino.shard() == ino.shard()).then(|| then.inode(entry.ino));
-            Child { name, entry, attr: inode.flatten().map(|it| it.attr) }
+            Child { name, entry, attr: inode.flatten().map(|it| timeless(it.attr)) }
         };
         match part {
             Part::Nothing => {}
@@ -64,7 +74,8 @@ impl Records<'_> {
         let inos = ended.iter().map(|it| it.0).filter(is_wanted).map(|key| Ino(key.number(3)));
         let next = ended.get(LIFESPANS_MAX - 1).map(|it| Bytes::copy_from_slice(it.0.as_slice()));
         // A late commit, or a step of a cut, makes a new record that programs cannot tell from the old.
-        let version = |snapshot, ino| self.at(snapshot).inode(ino).map(|it| it.attr.version);
+        let version =
+            |snapshot, ino| self.at(snapshot).inode(ino).map(|it| timeless(it.attr).version);
         let inos = inos.filter(|ino| version(old, *ino) != version(new, *ino));
         Ok(Changed { inos: inos.collect(), next })
     }

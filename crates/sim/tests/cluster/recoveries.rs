@@ -182,6 +182,7 @@ fn recovery_keeps_a_snapshot_and_marks_it_as_suspect() {
         let listed = reader.children(root).await.unwrap();
         destroy(cluster, &lost);
         recover(cluster, &lost).await;
+        cluster.repair().await.unwrap();
         reader.take("after").await.unwrap();
         assert_eq!(reader.children(root).await, Ok(listed));
         let snapshots = cluster.map().await.snapshots.into_values();

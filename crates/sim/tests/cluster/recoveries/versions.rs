@@ -81,3 +81,44 @@ fn no_snapshot_is_taken_between_a_recovery_and_its_repair() {
         assert_ne!(cluster.map().await.snapshots, BTreeMap::new());
     });
 }
+
+/// The root's shard is too large for its versions to be raised within one checkpoint.
+#[test]
+fn power_cuts_while_versions_are_being_raised_leave_none_behind() {
+    for operations in [5, 40, 90, 160] {
+        let racks = (0..8).map(|rack| format!("rack-{rack}")).collect();
+        let cluster = &Cluster::found(operations, racks, baton_sim::Tuning::Cramped);
+        cluster.world.block_on(async {
+            let (mount, mut seen) = (cluster.mount(cluster.add(None)), Vec::new());
+            for number in 0..1200 {
+                let made = mount.make(ROOT, &name(&number.to_string()), Kind::File, 0).await;
+                seen.push(mount.stat(made.unwrap()).await.unwrap());
+            }
+            let nodes = nodes_of(&cluster.map().await.shards[&ROOT.shard()].seats);
+            let (lost, heirs) = nodes.split_at(3);
+            cluster.world.sleep(SECOND).await;
+            destroy(cluster, lost);
+            let (world, doomed) = (cluster.world.clone(), Cell::new(heirs.to_vec()));
+            cluster.world.set_filter(move |it| {
+                if it.method() == REFOUND_SHARDS {
+                    doomed.take().iter().for_each(|node| world.power_cut_after(*node, operations));
+                }
+                Verdict::Pass
+            });
+            let _cut_short = try_recover(cluster, lost).await;
+            cluster.world.clear_filter();
+            while heirs.iter().any(|node| cluster.world.is_running(*node)) {
+                cluster.world.sleep(SECOND).await;
+            }
+            heirs.iter().for_each(|node| cluster.start(*node));
+            cluster.world.sleep(10 * SECOND).await;
+            recover(cluster, lost).await;
+            assert_eq!(cluster.repair().await.unwrap(), []);
+            cluster.heal_and_check(3 * MINUTE).await.unwrap();
+            for old in seen {
+                assert!(mount.stat(old.ino).await.unwrap().version > old.version);
+            }
+        });
+        cluster.world.shutdown();
+    }
+}
