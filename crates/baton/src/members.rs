@@ -137,6 +137,10 @@ async fn reinstate(admin: &Admin, node: NodeId) -> Result<()> {
 }
 
 async fn drain(admin: &Admin, node: NodeId, keep: bool, give_up: bool) -> Result<()> {
+    if keep && admin.map().await?.nodes.get(&node).is_some_and(|info| !info.stores) {
+        println!("Node {node} stores nothing. Run this again without --keep to remove it.");
+        return Ok(());
+    }
     let drain = SetStanding { node, standing: Standing::Draining };
     admin.ask(&drain).await?.with_context(|| format!("will not drain node {node}"))?;
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(BAR)?);

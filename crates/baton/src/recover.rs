@@ -92,7 +92,7 @@ fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
         CouncilDamage::None => None,
         CouncilDamage::Waiting => Some("The council stops waiting for them, as with `baton carry-on`.".into()),
         CouncilDamage::Lost { behind: 0 } => {
-            Some("The council is refounded on the latest map. That by itself loses no file.".into())
+            Some("The council is refounded on the latest map that a survivor has. That by itself loses no file.".into())
         }
         CouncilDamage::Lost { .. } => Some(
             "The council is refounded on a map that may lack its last changes. So every shard is \
@@ -105,6 +105,13 @@ fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
             "The cluster goes on with nodes {}. If any other storage node has its disk, start it and run \
              this again: none of these knows of it, so what only it has would be lost.",
             list(&damage.survivors)
+        ));
+    }
+    if !damage.held.is_empty() {
+        lines.push(format!(
+            "Workstations {} are shut out, since only the lost nodes may have known that they were drained. \
+             Afterwards, let each in with `baton drain NODE --cancel`, or remove it with `baton drain NODE`.",
+            list(&damage.held)
         ));
     }
     let (gone, short): (Vec<_>, Vec<_>) =

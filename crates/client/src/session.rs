@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, future::poll_fn, pin::Pin, time::Duration};
 
 use baton_host::{Time, race};
 use baton_wire::{
-    Cast, Errno, Level, Role, SessionId, ShardId,
+    Call, Cast, Errno, Level, Role, SessionId, ShardId,
     council::{DeclareLevel, Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage},
     map::Standing,
+    recovery::HasStayedMounted,
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
 };
@@ -20,7 +21,7 @@ pub(crate) struct Session {
     stage: Stage,
     /// It came from the node's last process, and may have expired in between.
     is_inherited: bool,
-    /// The council will never give this node another.
+    /// The council refuses this node another.
     is_removed: bool,
     window_end: Time,
     /// When the last renewal that was answered was sent.
@@ -174,6 +175,14 @@ impl Client {
             client.0.renew_now.notify();
         });
         self.0.rpc.restrict(Nudge::METHOD, &[Role::Council]);
+        let client = self.clone();
+        self.0.rpc.serve(move |_, HasStayedMounted| {
+            let session = client.0.session.borrow();
+            std::future::ready(
+                (session.renewed.is_some() || session.is_inherited) && !session.is_removed,
+            )
+        });
+        self.0.rpc.restrict(HasStayedMounted::METHOD, &[Role::Admin]);
         let mut incarnation = 0;
         while self.0.session.borrow().stage != Stage::Left {
             let id = match self.session_id() {
@@ -194,14 +203,19 @@ impl Client {
             let join =
                 Join { after, nonce, endpoint: endpoint.clone(), level: Level::of_release() };
             match self.timing_silence(self.0.map.council().attempt(&join)).await {
-                Some(Joined::Session(id)) => return id,
+                Some(Joined::Session(id)) => {
+                    self.0.session.borrow_mut().is_removed = false;
+                    return id;
+                }
                 Some(Joined::Behind(latest)) => after = latest,
                 Some(Joined::Removed) => {
                     let remedy = match self.0.host.node().is_transient() {
                         true => {
                             ". It was transient, and has been forgotten: stop it, and run `baton join` again"
                         }
-                        false => "",
+                        false => {
+                            ". If `baton status` still lists it after a recovery, `baton drain NODE --cancel` lets it in"
+                        }
                     };
                     tracing::error!(
                         "this node was removed from the cluster and cannot mount it{remedy}"

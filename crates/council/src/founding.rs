@@ -62,13 +62,21 @@ fn check(founders: &[Founder]) -> Result<(), String> {
 }
 
 /// Durably writes a file in the council's directory, with a checksum.
-pub(crate) fn write_sealed(disk: &dyn Disk, path: &str, mut bytes: Vec<u8>) -> io::Result<()> {
+fn write_sealed(disk: &dyn Disk, path: &str, mut bytes: Vec<u8>) -> io::Result<()> {
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     disk.create_dir(DIR)?;
     let file = disk.open(path, true)?;
     file.set_size(0)?;
     file.write_at(&bytes, 0)?;
     file.sync()?;
+    disk.sync_dir(DIR)
+}
+
+/// The same, but a crash leaves either the old file or the new one.
+pub(crate) fn replace_sealed(disk: &dyn Disk, path: &str, bytes: Vec<u8>) -> io::Result<()> {
+    let unfinished = format!("{path}.new");
+    write_sealed(disk, &unfinished, bytes)?;
+    disk.rename(&unfinished, path)?;
     disk.sync_dir(DIR)
 }
 

@@ -4,7 +4,7 @@ use baton_golden::{calls, check_messages, check_stored, types};
 
 use crate::{
     Founder,
-    agent::identity::Identity,
+    agent::{identity::Identity, stored_map::StoredMap},
     messages::{CheckIn, Disclaim, Forward, Register, Report, Vouch},
     recover::messages::{AdoptCharter, GetLife, GiveUp, Inquest, Outlived, RefoundShards},
     state::{Charter, Command, Row},
@@ -12,7 +12,7 @@ use crate::{
 
 #[test]
 fn golden_council_entries_rows_and_files() {
-    check_stored(types![Command, Row, Identity, Vec<Founder>, Charter]);
+    check_stored(types![Command, Row, Identity, Vec<Founder>, Charter, StoredMap]);
 }
 
 #[test]

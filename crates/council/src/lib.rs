@@ -20,6 +20,7 @@ mod leader;
 mod leases;
 mod messages;
 mod plan;
+mod policy;
 mod racks;
 pub mod recover;
 mod retention;

@@ -123,6 +123,13 @@ impl Roster {
         self.listed.get(&node).is_some_and(|it| *it > self.witnessed.min(self.acknowledged(node)))
     }
 
+    /// Whether most storage nodes have acknowledged this version, or all that are in touch.
+    pub fn is_widely_stored(&self, map: &ClusterMap, version: u64) -> bool {
+        let members = map.nodes.iter().filter(|(_, info)| info.is_storage_member());
+        let mut behind = members.clone().filter(|(node, _)| self.acknowledged(**node) < version);
+        2 * behind.clone().count() < members.count() || behind.all(|(_, info)| info.silent)
+    }
+
     fn acknowledged(&self, node: NodeId) -> u64 {
         self.last_report(node).map_or(0, |report| report.have)
     }

@@ -1,7 +1,7 @@
 //! A cluster of the shipped roles in a simulated world.
 
 use std::{
-    cell::{OnceCell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::BTreeMap,
     fmt::Display,
     ops::Deref,
@@ -16,7 +16,7 @@ use baton_snapshot::Reader;
 use baton_usage::Accountant;
 use baton_wire::{
     Call, NodeId, Role,
-    admin::{Abandon, CarryOn, Denied, GetMap, GetStatus, Safety, Status},
+    admin::{Abandon, CarryOn, Denied, GetMap, GetStatus, Invite, Safety, Status},
     council::{Led, ResignCouncil},
     map::ClusterMap,
     shard::ResignShards,
@@ -59,6 +59,8 @@ pub struct Parts {
     operator: Rpc,
     council: CouncilLink,
     reader: OnceCell<Reader>,
+    /// A council that has been refounded refuses a mount that it does not list.
+    needs_invitations: Cell<bool>,
 }
 
 struct Node {
@@ -133,6 +135,7 @@ impl Cluster {
             operator,
             council,
             reader: OnceCell::new(),
+            needs_invitations: Cell::new(false),
         }));
         for rack in racks {
             cluster.add(Some(rack));
@@ -143,7 +146,13 @@ impl Cluster {
     /// Starts a new storage node in this rack, or with `None` a workstation.
     pub fn add(&self, rack: Option<String>) -> NodeId {
         let lasting = self.nodes.borrow().keys().filter(|node| !node.is_transient()).count();
-        self.add_as(NodeId(lasting as u32), rack)
+        let node = NodeId(lasting as u32);
+        if self.needs_invitations.get() {
+            let (council, invite) =
+                (self.council.clone(), Invite { node, endpoint: endpoint(node) });
+            self.operator.host().spawn(async move { council.call(&invite).await });
+        }
+        self.add_as(node, rack)
     }
 
     /// Starts a transient mount, under the number that the council gives it.
@@ -301,6 +310,7 @@ impl Cluster {
 
     /// What `baton recover` runs.
     pub fn recovery<'a>(&'a self, lost: &'a [NodeId]) -> Recovery<'a> {
+        self.needs_invitations.set(true);
         Recovery { rpc: &self.operator, council: &self.council, seeds: &self.seeds, lost }
     }
 

@@ -39,6 +39,10 @@ const READERS_METHODS: [u16; 15] = [
     AwaitReleases::METHOD,
 ];
 
+/// What a [held](crate::map::ClusterMap::is_held) mount may send. The answers tell it that it is refused.
+pub(crate) const HELD_METHODS: [u16; 4] =
+    [Join::METHOD, Renew::METHOD, Leave::METHOD, Relay::METHOD];
+
 /// What [`Role::Onlooker`](crate::Role::Onlooker) may send. Any workstation can play it, even a
 /// read-only one, so none of these may change anything, or carry another call.
 pub const ONLOOKERS_METHODS: &[u16] = &[

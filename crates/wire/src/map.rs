@@ -13,7 +13,7 @@ use crate::{
     Address, Ino, Level, Life, NodeId, ProjectId, ReplicaId, Role, SessionId, ShardId, Since,
     TrioId,
     fs::{ChunkRef, Timestamp},
-    limits::Limits,
+    limits::{HELD_METHODS, Limits},
     snapshot::Schedule,
 };
 
@@ -346,8 +346,26 @@ impl ClusterMap {
         self.nodes.get(&node).map(|info| info.limits).unwrap_or_default()
     }
 
+    /// A refounded council refuses a mount that it does not list, since a lost map may have limited it.
+    pub fn lets_mount(&self, node: NodeId) -> bool {
+        !self.is_held(node) && (self.life == Life::default() || self.nodes.contains_key(&node))
+    }
+
+    /// A recovery leaves a workstation draining if a lost map may have removed it. It is refused until an
+    /// operator cancels that.
+    pub fn is_held(&self, node: NodeId) -> bool {
+        self.life > Life::default()
+            && self
+                .nodes
+                .get(&node)
+                .is_some_and(|it| !it.stores && it.standing == Standing::Draining)
+    }
+
     /// Whether the sender's limits let it send this. An onlooker has a list of its own.
     pub fn lets_send(&self, from: Address, method: u16) -> bool {
+        if from.role.is_for_workstations() && self.is_held(from.node) {
+            return HELD_METHODS.contains(&method);
+        }
         from.role != Role::Mount || self.limits_of(from.node).allow_method(method)
     }
 

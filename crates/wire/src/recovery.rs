@@ -36,6 +36,11 @@ pub struct Remains {
     pub electorates: Vec<Vec<ReplicaId>>,
 }
 
+/// Asks a mount whether it has had a session since it started, and has not been refused one since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasStayedMounted;
+call!(747, Mount, HasStayedMounted => bool);
+
 /// Has a shard's leader log a fix. The reply is the directory of a [`Fix::MakeShelter`], unless
 /// something else has that name.
 #[derive(Clone, Debug, Serialize, Deserialize)]

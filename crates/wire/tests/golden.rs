@@ -53,6 +53,7 @@ fn golden_public_messages() {
         quota::AuditAccounts,
         audit::SumDirectory,
         audit::SumFiles,
+        recovery::HasStayedMounted,
         recovery::ListRemains,
         recovery::Mend,
         recovery::Repaired,

@@ -7,17 +7,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_wire::map::VOTERS;
+use baton_wire::{admin::Invite, map::VOTERS};
 use rustix::process::Signal;
 
 use super::{
     Cluster,
-    cluster::{Member, create_public_dir},
+    cluster::{Member, create_public_dir, id},
     delay, faults, firewall, mounts,
     process::Process,
     ready,
 };
-use crate::node::powers;
+use crate::{admin::Target, node::powers};
 
 /// How long nodes get to stop by themselves.
 const GRACE: Duration = Duration::from_secs(5);
@@ -108,9 +108,23 @@ pub fn add(dir: &Path, count: usize, stores: bool) -> Result<()> {
     let added = cluster.set_members(members)?;
     cluster.save()?;
     drop(lock);
+    if let Err(error) = invite(&cluster, &added) {
+        eprintln!("Starting them uninvited, which a recovered cluster refuses: {error:#}");
+    }
     faults::restart(&cluster, &added)?;
     added.iter().for_each(|node| println!("{node}"));
     Ok(())
+}
+
+fn invite(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
+    Target::at(&cluster.dir).run(async |admin| {
+        for &node in nodes {
+            admin
+                .ask(&Invite { node: id(node), endpoint: cluster.address(node).to_string() })
+                .await?;
+        }
+        Ok(())
+    })
 }
 
 pub fn reload(cluster: &Cluster, nodes: &[usize], binary: Option<&Path>) -> Result<()> {

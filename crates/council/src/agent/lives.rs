@@ -9,14 +9,13 @@ use futures::future::join_all;
 use super::{Agent, Forever, Trust, disk::peers, seat::GROUP, seeds};
 use crate::{
     Error,
-    founding::{DIR, read_sealed, write_sealed},
+    founding::{DIR, read_sealed, replace_sealed},
     messages::CheckIn,
     recover::messages::{AdoptCharter, Deposition, Inquest},
     state::{Charter, Council, Estate, Horizon},
 };
 
 const CHARTER: &str = "council/charter";
-const UNFINISHED_CHARTER: &str = "council/charter.new";
 /// Longer than an election, and well within the time for which a recovery first waits for the council.
 pub const UNHEARD_MAX: Duration = Duration::from_secs(4);
 
@@ -94,6 +93,8 @@ impl Agent {
                 .map_err(|error| self.fail(error))
                 .ok()?;
         }
+        let stored = self.stored_map().await;
+        stored.iter().for_each(|map| self.host().level().learn(map.level));
         let seat = self.stored_seat();
         let (identity, history) = (self.identity.borrow(), self.history.borrow());
         let (map, is_trusted) = (history.map(), self.trust.get() != Trust::Distrusted);
@@ -109,7 +110,7 @@ impl Agent {
                 .into_iter()
                 .chain(identity.peers.clone())
                 .collect(),
-            map: (map.version > have).then(|| map.clone()),
+            map: [map].into_iter().chain(&stored).find(|it| it.version > have).cloned(),
             seat: seat.filter(|it| is_trusted && identity.seat == Some(it.0.replica)),
             charter: self.charter.borrow().as_deref().cloned(),
         }))
@@ -128,12 +129,7 @@ impl Agent {
         // The node may have been off while the level was raised.
         self.host().level().learn(map.level);
         let (disk, bytes) = (self.host().disk(), self.host().level().get().encode(&charter));
-        let write = move || {
-            write_sealed(&*disk, UNFINISHED_CHARTER, bytes)?;
-            disk.rename(UNFINISHED_CHARTER, CHARTER)?;
-            disk.sync_dir(DIR)
-        };
-        self.host().blocking(write).await?;
+        self.host().blocking(move || replace_sealed(&*disk, CHARTER, bytes)).await?;
         let seat = charter.founders().into_iter().find(|seat| seat.node == self.host().node());
         self.charter.replace(Some(Rc::new(charter)));
         self.link.learn(&map);

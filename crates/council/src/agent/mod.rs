@@ -9,6 +9,7 @@ mod rivals;
 mod routes;
 mod salvage;
 mod seat;
+pub mod stored_map;
 mod vitals;
 mod vouch;
 
@@ -83,6 +84,8 @@ struct Agent {
     first_new_shard: OnceCell<ShardId>,
     /// Empty until the council has checked the disk.
     history: RefCell<History>,
+    /// The latest version of the map whose policy is on the disk.
+    stored_through: Cell<u64>,
     /// Who last answered a report, and when that was sent.
     heard: Cell<Option<(NodeId, Time)>>,
     /// These three are as of that report.
@@ -127,6 +130,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         let duties = [
             agent.report(&nudges).boxed_local(),
             agent.keep_stamping().boxed_local(),
+            agent.keep_storing_map(&nudges).boxed_local(),
             agent.follow_level().boxed_local(),
             agent.make_itself_known().boxed_local(),
         ];
@@ -196,6 +200,7 @@ impl Agent {
             is_registering: Cell::new(false),
             history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
             first_new_shard: OnceCell::new(),
+            stored_through: Cell::new(0),
             heard: Cell::new(None),
             overdue: RefCell::default(),
             absences: RefCell::default(),

@@ -31,6 +31,13 @@ pub struct Nudges {
     arrived: Signal,
 }
 
+impl Nudges {
+    pub fn report_soon(&self) {
+        self.has_news.set(true);
+        self.arrived.notify();
+    }
+}
+
 impl Agent {
     pub(super) fn serve_own_roles(self: &Rc<Self>) {
         let agent = self.clone();
@@ -134,8 +141,7 @@ impl Agent {
                 let is_clear = word.0.is_empty();
                 let before = agent.on_probation.replace(Some(word));
                 if is_clear != before.is_some_and(|before| before.0.is_empty()) {
-                    nudges.has_news.set(true);
-                    nudges.arrived.notify();
+                    nudges.report_soon();
                 }
             }
         });
@@ -156,7 +162,7 @@ impl Agent {
         Report {
             life: self.life(),
             stamp: self.identity.borrow().stamp,
-            have: self.witnessed_version(),
+            have: self.witnessed_version().min(self.stored_through.get()),
             capacity: space.total,
             free: space.free,
             full: load.is_some_and(|load| load.full),

@@ -75,10 +75,10 @@ impl Agent {
         routes.add(&[Role::Council], Leader::report);
         routes.add(&[Role::Admin, Role::Council], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
-        routes.add(&[Role::Admin], Leader::finish_upgrade);
-        routes.add(&[Role::Admin], Leader::set_standing);
-        routes.add(&[Role::Admin], Leader::invite);
-        routes.add(&[Role::Admin], Leader::invite_limited);
+        routes.add_policy(Leader::finish_upgrade);
+        routes.add_policy(Leader::set_standing);
+        routes.add_policy(Leader::invite);
+        routes.add_policy(Leader::invite_limited);
         routes.add(&[Role::Admin], Leader::admit);
         routes.add(&[Role::Admin], Leader::evict);
         routes.add(&[Role::Admin], Leader::write_off);
@@ -87,13 +87,13 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::give_up);
         routes.add(&[Role::Admin], Leader::refound_shards);
         routes.add(&[Role::Admin], Leader::note_repair);
-        routes.add(&[Role::Admin], Leader::set_rebuild_cap);
-        routes.add(&[Role::Admin], Leader::take_snapshot);
-        routes.add(&[Role::Admin], Leader::drop_snapshot);
-        routes.add(&[Role::Admin], Leader::set_schedule);
+        routes.add_policy(Leader::set_rebuild_cap);
+        routes.add_policy(Leader::take_snapshot);
+        routes.add_policy(Leader::drop_snapshot);
+        routes.add_policy(Leader::set_schedule);
         routes.add(&[Role::Shard], Leader::report_pinned);
-        routes.add(&[Role::Admin], Leader::set_quota);
-        routes.add(&[Role::Admin], Leader::remove_quota);
+        routes.add_policy(Leader::set_quota);
+        routes.add_policy(Leader::remove_quota);
         routes.add(&[Role::Shard], Leader::share_accounts);
         routes.add(&[Role::Shard], Leader::reserve);
 
@@ -184,11 +184,26 @@ impl Routes {
         self.add_with(roles, handler, |_| None);
     }
 
+    /// For an operator's change of the [policy](crate::policy).
+    fn add_policy<C, T, F>(&mut self, handler: fn(Rc<Leader>, NodeId, C) -> F)
+    where
+        C: Call<Reply = Led<T>>,
+        T: Serialize + 'static,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        let decide = move |leader: Rc<Leader>, node, request| async move {
+            let answer = handler(leader.clone(), node, request).await?;
+            leader.await_policy_stored().await;
+            Ok(answer)
+        };
+        self.add_with(&[Role::Admin], decide, |_| None);
+    }
+
     /// For a request from a node that may not be in the map, and so says where it listens.
     fn add_with<C, T, F>(
         &mut self,
         roles: &'static [Role],
-        handler: fn(Rc<Leader>, NodeId, C) -> F,
+        handler: impl Fn(Rc<Leader>, NodeId, C) -> F + Copy + 'static,
         endpoint: fn(&C) -> Option<&String>,
     ) where
         C: Call<Reply = Led<T>>,

@@ -9,6 +9,7 @@ mod crash_loops;
 mod duties;
 mod levels;
 mod members;
+mod policy;
 mod quotas;
 mod recovery;
 mod sessions;
@@ -61,6 +62,7 @@ pub struct Leader {
     progress: RefCell<Progress>,
     pinned: snapshots::Pinned,
     books: RefCell<books::Books>,
+    policy: policy::Latest,
     /// The read-index that requests are gathering for, until it is taken.
     gathering: Rc<Cell<Option<ReadIndex>>>,
     /// Notices up to this version have settled for every session.
@@ -99,6 +101,7 @@ impl Leader {
             progress,
             pinned: Default::default(),
             books: RefCell::new(books::Books::new(term)),
+            policy: Default::default(),
             gathering,
             settled,
             nearly_settled: Cell::new(None),

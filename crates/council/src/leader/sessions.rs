@@ -47,6 +47,12 @@ impl Revocations {
 
 impl Leader {
     pub async fn join(self: Rc<Self>, node: NodeId, join: Join) -> Answer<Joined> {
+        if !self.council.state().map().lets_mount(node) {
+            self.confirm().await?;
+            if !self.council.state().map().lets_mount(node) {
+                return Ok(Joined::Removed);
+            }
+        }
         let join = join.into();
         if self.council.state().answer_join(node, &join).is_none() {
             self.sit_out_crash_loop(node, &join).await?;

@@ -11,6 +11,7 @@ use baton_wire::{
     Life, NodeId,
     admin::CarryOn,
     map::{ClusterMap, DiskState, NodeInfo, Standing},
+    recovery::HasStayedMounted,
 };
 
 use super::{
@@ -27,6 +28,8 @@ use crate::{
 struct Findings {
     depositions: BTreeMap<NodeId, Box<Deposition>>,
     estate: Estate,
+    /// The version of the map that came with the estate's stamps.
+    stamped_at: u64,
 }
 
 impl Findings {
@@ -44,6 +47,7 @@ impl Findings {
         let estate = estates.max_by_key(|it| order(&it.map)).unwrap_or_default();
         let maps = all().filter_map(|it| it.map.as_ref()).chain([&estate.map, &self.estate.map]);
         let map = maps.max_by_key(|it| order(it)).cloned().unwrap_or_default();
+        self.stamped_at = estate.map.version;
         self.estate = Estate { map, ..estate };
     }
 
@@ -94,15 +98,17 @@ impl Findings {
 
 impl Recovery<'_> {
     pub(super) async fn assess_council(&self) -> Result<(CouncilDamage, ClusterMap), Refused> {
-        let findings = self.inquire().await?;
-        let map = &findings.estate.map;
+        let mut findings = self.inquire().await?;
         let seats = findings.depositions.values().filter_map(|it| it.seat.as_ref());
         let seats = seats.filter(|(_, estate)| estate.map.life == findings.life());
         let damage = if can_go_on(&Vec::from_iter(seats.map(|it| it.0.clone()))) {
             CouncilDamage::Waiting
         } else {
             self.require_everybody(&findings)?;
-            CouncilDamage::Lost { behind: findings.presumed_horizon().version - map.version }
+            self.hold_doubtful_workstations(&mut findings).await;
+            CouncilDamage::Lost {
+                behind: findings.presumed_horizon().version - findings.estate.map.version,
+            }
         };
         Ok((damage, findings.estate.map))
     }
@@ -122,11 +128,33 @@ impl Recovery<'_> {
         findings.add(self.ask_each(nodes, &inquest).await);
         findings.enlist_latecomers(self.seeds);
         self.require_everybody(&findings)?;
+        self.hold_doubtful_workstations(&mut findings).await;
 
         let adopt = AdoptCharter(self.draw_up(&findings, life)?);
         let adopted = self.ask_each(findings.depositions.into_keys(), &adopt).await;
         self.council.learn(&adopt.0.outcome().map);
         self.require_all(&findings.estate.map, |node| adopted.get(node) == Some(&true))
+    }
+
+    /// A removal is on most storage nodes' disks, so some survivor knows of it if half of those are left.
+    /// Otherwise only a mount that has stayed up can show that it was not removed. That always goes for
+    /// transient ones, which no disk keeps up with.
+    async fn hold_doubtful_workstations(&self, findings: &mut Findings) {
+        let witnesses = findings.depositions.values().filter(|it| it.horizon.version > 0).count();
+        let members = findings.horizon().nodes as usize - removed_nodes(&findings.estate.map).len();
+        let is_doubtful = |info: &NodeInfo| {
+            !info.stores
+                && info.standing != Standing::Removed
+                && (info.is_transient || 2 * witnesses < members)
+        };
+        let nodes = findings.estate.map.nodes.iter_mut();
+        let doubtful = Vec::from_iter(nodes.filter(|(_, info)| is_doubtful(info)));
+        let answers = self.ask_each(doubtful.iter().map(|it| *it.0), &HasStayedMounted).await;
+        for (node, info) in doubtful {
+            if answers.get(node) != Some(&true) {
+                info.standing = Standing::Draining;
+            }
+        }
     }
 
     fn draw_up(&self, findings: &Findings, life: Life) -> Result<Charter, Refused> {
@@ -135,7 +163,7 @@ impl Recovery<'_> {
         let map = &findings.estate.map;
         for node in self.survivors(map) {
             let said = &findings.depositions[&node];
-            let recorded = findings.stamp_of(node, said, horizon.version > map.version);
+            let recorded = findings.stamp_of(node, said, horizon.version > findings.stamped_at);
             estate.disks.insert(node, recorded);
             if said.stamp.is_some_and(|it| it.continues(recorded)) {
                 fit.push(node);

@@ -42,7 +42,7 @@ pub struct Deposition {
     /// A council has checked the disk since the node started.
     pub is_checked: bool,
     pub peers: Vec<Seed>,
-    /// The one that its roles go by, if that is later than the asker's.
+    /// The one that its roles go by, or else the one on its disk, if that is later than the asker's.
     pub map: Option<ClusterMap>,
     pub seat: Option<(Remains, Estate)>,
     /// That of an earlier attempt, from whose council it has not heard.

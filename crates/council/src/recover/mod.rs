@@ -49,6 +49,8 @@ pub struct Damage {
     pub trios: (usize, usize),
     /// The storage nodes that it goes on with.
     pub survivors: Vec<NodeId>,
+    /// The workstations that are left draining, since only the lost nodes may have known of their removal.
+    pub held: Vec<NodeId>,
 }
 
 impl Damage {
@@ -83,7 +85,9 @@ pub enum Refused {
         "{0} storage nodes joined after the map that was saved, and have not been heard from; start them, or name them as lost too"
     )]
     Unlisted(u32),
-    #[error("no node in reach has the cluster's map, in memory or in a council seat's log")]
+    #[error(
+        "no node in reach has the cluster's map; start the storage nodes that are left, and run this on one of them"
+    )]
     NoMap,
     #[error("only one storage node is left, and it takes two to found a council")]
     Alone,
@@ -129,7 +133,10 @@ impl Recovery<'_> {
             _ => self.stricken_by_map(&map),
         };
         let trios = (self.lost_trios(&map).len(), map.trios.len());
-        Ok(Damage { council, shards, trios, survivors: self.survivors(&map).collect() })
+        let workstations = map.nodes.iter().filter(|(_, it)| !it.stores && !it.is_transient);
+        let held = workstations.filter(|(_, it)| it.standing == Standing::Draining);
+        let held = held.map(|(node, _)| *node).collect();
+        Ok(Damage { council, shards, trios, survivors: self.survivors(&map).collect(), held })
     }
 
     /// Gives the shards that it has refounded. They serve once their tables have been copied.

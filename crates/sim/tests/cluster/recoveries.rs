@@ -630,6 +630,9 @@ fn recovery_waits_for_a_node_that_joined_just_before_the_loss_and_is_off() {
             let (lost, newcomer, file) = leave_a_file_to_a_newcomer(cluster).await;
             cluster.world.power_cut(newcomer);
             cluster.world.set_disk_faults(node, DiskFaults::default());
+            assert_eq!(try_recover(cluster, &lost).await, Err(Refused::Absent(vec![newcomer])));
+            // A full disk has no map, but only its count of the nodes.
+            cluster.world.disk(node).remove("council/map").unwrap();
             let named = [&lost, mistyped].concat();
             assert_eq!(try_recover(cluster, &named).await, Err(Refused::Unlisted(1)));
             cluster.start(newcomer);
