@@ -20,6 +20,8 @@ A second dry run also called every shard lost, since it counted seats that the f
 With one of three survivors full, draining or in maintenance, no lost trio could be given new members. `recover` then said "the shards' replicas keep changing".
 It now names each such node with its remedy. It does not end a drain or a maintenance itself: somebody may be about to switch that machine off.
 
+The simulator's random disasters (seed 31000000802) found a third false reason: just after a machine had been added, `recover` asked for another. It now gives that one 5 s to find the council.
+
 ## Cost and tests
 
-Neither costs anything. Both tests are in `sim/tests/cluster/recoveries/halfway.rs`. Before the fixes they gave `NoCouncil` and the false reason.
+A run with two nodes takes those 5 s longer. Both tests are in `sim/tests/cluster/recoveries/halfway.rs`. Before the fixes they gave `NoCouncil` and the false reason.

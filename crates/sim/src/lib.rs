@@ -23,8 +23,8 @@ pub use cluster::{Cluster, Tuning};
 pub use mount::{DISCONNECTED, Mount, name};
 pub use photographer::{Picture, picture};
 pub use plan::{
-    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan, TURMOILS,
-    TURNOVERS, Trouble, UPGRADES, UPHEAVALS,
+    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, DISASTERS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan,
+    TURMOILS, TURNOVERS, Trouble, UPGRADES, UPHEAVALS,
 };
 pub use run::{Report, run};
 pub use workload::Job;

@@ -7,6 +7,7 @@ mod absence;
 mod attrition;
 mod chaos;
 mod churn;
+mod disaster;
 mod disks;
 mod mishaps;
 mod operators;
@@ -201,6 +202,10 @@ impl Nemesis {
             }
             Trouble::Mishap => {
                 self.mishap().await?;
+                None
+            }
+            Trouble::Disaster => {
+                self.disaster().await?;
                 None
             }
             Trouble::Turnover => {

@@ -58,6 +58,8 @@ pub enum Trouble {
     NewRelease,
     /// Programs run on transient mounts that leave, die, or are forgotten and wake, often amid chaos.
     Turnover,
+    /// Three or more disks are destroyed, and an operator recovers. What a survivor had may not be lost.
+    Disaster,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -82,6 +84,8 @@ pub const BLACKOUTS: Range<u64> = 17_000_000_000..18_000_000_000;
 pub const NEW_RELEASES: Range<u64> = 23_000_000_000..24_000_000_000;
 /// The seeds that stand for [`Trouble::Turnover`].
 pub const TURNOVERS: Range<u64> = 29_000_000_000..30_000_000_000;
+/// The seeds that stand for [`Trouble::Disaster`].
+pub const DISASTERS: Range<u64> = 31_000_000_000..32_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -101,6 +105,7 @@ impl Plan {
             _ if BLACKOUTS.contains(&seed) => Trouble::Blackout,
             _ if NEW_RELEASES.contains(&seed) => Trouble::NewRelease,
             _ if TURNOVERS.contains(&seed) => Trouble::Turnover,
+            _ if DISASTERS.contains(&seed) => Trouble::Disaster,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -118,6 +123,8 @@ impl Plan {
             Trouble::Attrition | Trouble::BadSyncs | Trouble::Blackout => 3,
             _ => 1,
         };
+        // A disaster brings its own work, since it undoes what the usual checkers rely on.
+        let has_jobs = trouble != Trouble::Disaster;
         Self {
             seed,
             storage_nodes: rng.pick(match trouble {
@@ -128,13 +135,17 @@ impl Plan {
                 _ => &[5, 5, 5, 5, 6, 7],
             }),
             workstations: rng.pick(&[0, 0, 1, 2]),
-            jobs: jobs[..count].iter().map(|job| (*job, rng.within(1..6))).collect(),
+            jobs: jobs[..count]
+                .iter()
+                .filter(|_| has_jobs)
+                .map(|job| (*job, rng.within(1..6)))
+                .collect(),
             watchers: rng.pick(&[0, 1, 2, 3]),
             idle: Duration::from_millis(rng.within(200..900) * count as u64 * slowness),
             trouble,
             // Cramped limits make calls fail, which not every trouble allows.
             tuning: if rng.chance(cramped) && may_fail { Tuning::Cramped } else { Tuning::Shipped },
-            has_snapshots: rng.chance(0.4),
+            has_snapshots: rng.chance(0.4) && has_jobs,
         }
     }
 }

@@ -91,6 +91,7 @@ async fn exercise(
     }
     let expectations = nemesis.cause(plan.trouble, &workloads).await?;
     pace.stop();
+    let nodes = if plan.trouble == Trouble::Disaster { cluster.nodes() } else { nodes };
     let recovered =
         join(join_all(programs), join_all(nodes.iter().map(|n| probe(cluster, *n, pace))));
     let stuck = || Violation::new("recovery", cluster.describe_trouble());

@@ -29,6 +29,8 @@ const NODE_PATIENCE: Duration = Duration::from_secs(3);
 const COUNCIL_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a step waits for nodes to act on the one before.
 const STEP_PATIENCE: Duration = Duration::from_secs(30);
+/// A machine that has just been added first looks for the council among the lost nodes.
+const JOIN_PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// An operator's end of a recovery.
@@ -149,7 +151,7 @@ impl Recovery<'_> {
         // The lost are shut out first, so that no survivor's log grows after it has been ranked.
         let give_up = GiveUp { nodes: self.lost.into() };
         self.persist(|| async { Ok(self.ask(&give_up).await??) }).await?;
-        let (mut refounded, deadline) = (Vec::new(), self.rpc.host().now() + 2 * STEP_PATIENCE);
+        let (mut refounded, began) = (Vec::new(), self.rpc.host().now());
         loop {
             let (map, stricken) = self.persist(|| self.stricken_shards()).await?;
             let trios = self.lost_trios(&map);
@@ -159,15 +161,18 @@ impl Recovery<'_> {
                 return Ok(refounded);
             }
             let orders = shards::orders(&map, &stricken);
-            if self.rpc.host().now() > deadline {
+            let patience = if orders.is_ok() { 2 * STEP_PATIENCE } else { JOIN_PATIENCE };
+            if self.rpc.host().now() > began + patience {
                 return Err(orders
                     .err()
                     .or_else(|| lack_of_stores(&map))
                     .unwrap_or(Refused::Unsettled));
             }
-            self.ask(&RefoundShards(orders?)).await?;
-            self.ask(&WriteOff { trios }).await?;
-            refounded.extend(stricken.into_keys());
+            if let Ok(orders) = orders {
+                self.ask(&RefoundShards(orders)).await?;
+                self.ask(&WriteOff { trios }).await?;
+                refounded.extend(stricken.into_keys());
+            }
             self.rpc.host().sleep(PAUSE).await;
         }
     }

@@ -1,8 +1,8 @@
 //! Random runs. `baton-sim replay SEED` shows what happened in one that fails.
 
 use baton_sim::{
-    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan, TURMOILS,
-    TURNOVERS, UPGRADES, UPHEAVALS, run,
+    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, DISASTERS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan,
+    TURMOILS, TURNOVERS, UPGRADES, UPHEAVALS, run,
 };
 use baton_testkit::seed;
 
@@ -77,6 +77,13 @@ fn some_changes_of_release_pass() {
 #[test]
 fn some_turnovers_of_transient_mounts_pass() {
     pass(TURNOVERS.take(12));
+}
+
+#[test]
+fn some_fixed_and_some_fresh_disasters_pass() {
+    let count = DISASTERS.end - DISASTERS.start;
+    let fresh = (0..2).map(|index| DISASTERS.start + seed(&format!("disaster {index}")) % count);
+    pass(DISASTERS.take(24).chain(fresh));
 }
 
 #[test]
