@@ -176,9 +176,11 @@ impl Client {
         Ok((attr_of(&answer, ino)?, Unsettled(self.clone(), file)))
     }
 
-    /// Without a token for the old owner, we cannot tell whether this is a new one.
+    /// Without a token for the old owner and group, we cannot tell whether either is new.
     fn may_give_away(&self, ino: Ino, set: &SetAttr) -> bool {
-        set.uid.is_some() && set.uid != self.cached_attr(ino).map(|attr| attr.uid)
+        let old = self.cached_attr(ino);
+        set.uid.is_some() && set.uid != old.map(|it| it.uid)
+            || set.gid.is_some() && set.gid != old.map(|it| it.gid)
     }
 
     pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {

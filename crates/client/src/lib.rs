@@ -117,6 +117,8 @@ struct Mount {
     session_changed: Signal,
     /// Set while work runs that belongs to one session. See [`Client::only_in`].
     bound_to: Cell<Option<SessionId>>,
+    /// Those of the call that is being polled.
+    premises: RefCell<Vec<baton_wire::premise::Premise>>,
     renew_now: Signal,
     channels: RefCell<Map<ShardId, Rc<request::Channel>>>,
     bypasses: RefCell<Map<ShardId, detour::Bypass>>,
@@ -155,6 +157,7 @@ impl Client {
             session: RefCell::default(),
             session_changed: Signal::default(),
             bound_to: Cell::default(),
+            premises: RefCell::default(),
             renew_now: Signal::default(),
             channels: RefCell::default(),
             bypasses: RefCell::default(),

@@ -3,6 +3,8 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeSet, VecDeque},
+    future::poll_fn,
+    pin::pin,
     rc::Rc,
     time::Duration,
 };
@@ -11,6 +13,7 @@ use baton_host::{Either, Gate, Signal, Time, race};
 use baton_wire::{
     Errno, Ino, NodeId, SessionId, ShardId,
     fs::Attr,
+    premise::{self, Premise},
     shard::{Answer, Ask, Change, Header, Query, Refusal, Submit, View},
     timing::HOLD,
     token::Token,
@@ -191,6 +194,18 @@ impl Client {
         })
     }
 
+    /// Runs a call whose changes are to fail with [`premise::OUTDATED`] unless these still hold.
+    pub async fn provided<T>(&self, premises: Vec<Premise>, call: impl Future<Output = T>) -> T {
+        let (mut call, premises) = (pin!(call), RefCell::new(premises));
+        poll_fn(|context| {
+            self.0.premises.swap(&premises);
+            let outcome = call.as_mut().poll(context);
+            self.0.premises.swap(&premises);
+            outcome
+        })
+        .await
+    }
+
     /// Numbers a change that will touch these tokens, all of them on `shard`.
     pub(crate) fn begin(
         &self,
@@ -226,7 +241,10 @@ impl Client {
     ) -> std::result::Result<Answer, Abandoned> {
         let (channel, shard) = (&pending.channel, pending.channel.shard);
         let own = self.own_change(&change);
-        let mut submit = Submit { header: self.header(channel), seq: pending.seq, change };
+        let has_premises = change.needs_permission() && self.0.host.level().get() >= premise::LEVEL;
+        let premises = if has_premises { self.0.premises.borrow().clone() } else { Vec::new() };
+        let mut submit =
+            Submit { header: self.header(channel), seq: pending.seq, change, premises };
         let mut retries = Retries::new(self, WORKING_MAX);
         while self.session_is(channel.session)
             && (submit.change.is_buffered()

@@ -167,21 +167,25 @@ fn has_group(status: &str, gid: u32) -> Option<bool> {
     Some(field(status, "Groups:")?.split_whitespace().any(|group| group.parse() == Ok(gid)))
 }
 
+/// Whether the caller has the capability in its own user namespace. `None` if we cannot see.
+pub fn holds(request: &Request, capability: Capability) -> Option<bool> {
+    let effective =
+        u64::from_str_radix(field(&credentials(request)?, "CapEff:")?.trim(), 16).ok()?;
+    Some(effective >> capability as u32 & 1 == 1)
+}
+
 /// Whether the caller has the capability over this inode. Anyone can have them all in a user
 /// namespace of their own, where they count only over the users and groups that it maps.
 pub fn is_capable(request: &Request, capability: Capability, attr: &Attr) -> bool {
-    let Some(status) = credentials(request) else { return false };
     let read = |file| std::fs::read(format!("/proc/{}/{file}", request.pid)).unwrap_or_default();
     let text = |file| String::from_utf8_lossy(&read(file)).into_owned();
-    let effective = field(&status, "CapEff:");
-    let effective = effective.and_then(|bits| u64::from_str_radix(bits.trim(), 16).ok());
     let maps = |file, id: u32| {
         text(file).lines().any(|line| {
             let numbers: Vec<u64> = line.split_whitespace().flat_map(str::parse).collect();
             matches!(numbers[..], [_, first, count] if (first..first + count).contains(&id.into()))
         })
     };
-    effective.is_some_and(|bits| bits >> capability as u32 & 1 == 1)
+    holds(request, capability) == Some(true)
         && maps("uid_map", attr.uid)
         && (capability == Capability::ActAsOwner || maps("gid_map", attr.gid))
 }

@@ -1,4 +1,4 @@
-//! Serving each request with calls on the client. The kernel has already checked permissions.
+//! Serving each request with calls on the client. The kernel has checked permissions, and `rights` does again for changes.
 
 mod appends;
 mod attrs;

@@ -131,6 +131,20 @@ impl Change {
         }
     }
 
+    /// Whether a caller needs permission for it, besides an open file.
+    pub fn needs_permission(&self) -> bool {
+        use Change::*;
+        matches!(
+            self,
+            Create { .. }
+                | Link { .. }
+                | Remove { .. }
+                | Rename { .. }
+                | SetAttr { .. }
+                | SetXattr { .. }
+        )
+    }
+
     /// Whether it commits writes whose calls have returned. Its write token orders it against
     /// everything else, so it may land however late.
     pub fn is_buffered(&self) -> bool {

@@ -181,7 +181,7 @@ pub struct Layout {
     pub extents: Vec<Extent>,
 }
 
-/// Who makes a change. The kernel has already checked their permissions.
+/// Who makes a change. Their mount has [checked their permissions](crate::premise).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
     pub uid: u32,

@@ -17,6 +17,7 @@ mod ids;
 mod level;
 pub mod limits;
 pub mod map;
+pub mod premise;
 mod printable;
 pub mod quota;
 pub mod recovery;

@@ -13,6 +13,7 @@ pub use crate::change::{Change, Detail, Handoff, ticket};
 use crate::{
     ChunkId, Errno, Ino, NodeId, SessionId, ShardId, Since, TrioId, call, cast,
     fs::{Attr, ChunkRef, Entry, Layout, Lock, Name, Timestamp},
+    premise::Premise,
     room::Allowance,
     token::{Lasting, Stamp, Token},
 };
@@ -120,6 +121,8 @@ pub struct Submit {
     pub header: Header,
     pub seq: u64,
     pub change: Change,
+    #[serde(with = "Since::<8>")]
+    pub premises: Vec<Premise>,
 }
 call!(201, Shard, Submit => Result<Answer, Refusal>);
 

@@ -9,6 +9,7 @@ mod import_foreign;
 mod limits;
 mod mounting;
 mod owners;
+mod permissions;
 mod reloads;
 
 /// What every script here begins with.

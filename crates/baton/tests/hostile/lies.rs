@@ -92,13 +92,27 @@ impl Liar {
         change: Change,
     ) -> Option<Answer> {
         self.seq += 1;
-        self.call(ino, &Submit { header: self.header(session, ino), seq: self.seq, change }).await
+        self.call(
+            ino,
+            &Submit {
+                header: self.header(session, ino),
+                seq: self.seq,
+                change,
+                premises: Vec::new(),
+            },
+        )
+        .await
     }
 
     /// In its own session, and until it is answered.
     pub async fn submit(&mut self, ino: Ino, change: Change) -> Result<(), Errno> {
         self.seq += 1;
-        let submit = Submit { header: self.header(self.session, ino), seq: self.seq, change };
+        let submit = Submit {
+            header: self.header(self.session, ino),
+            seq: self.seq,
+            change,
+            premises: Vec::new(),
+        };
         loop {
             if let Some(answer) = self.call(ino, &submit).await {
                 return answer.outcome.map(drop);

@@ -112,7 +112,12 @@ impl Attacker {
         let (rpc, rng, count) = (&self.rpc, &mut self.rng, 0..CALLS_PER_ROUND as u64);
         self.seq += count.end;
         let submits: Vec<_> = (count.clone())
-            .map(|index| Submit { header, seq: done_below + index, change: arbitrary(rng) })
+            .map(|index| Submit {
+                header,
+                seq: done_below + index,
+                change: arbitrary(rng),
+                premises: Vec::new(),
+            })
             .collect();
         let asks: Vec<_> = count.clone().map(|_| Ask { header, ..arbitrary(rng) }).collect();
         let reads: Vec<ReadBlocks> = count.clone().map(|_| arbitrary(rng)).collect();

@@ -11,7 +11,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, rights::Act};
 
 /// How often attributes are fetched again because the file was truncated meanwhile.
 const SETTLE_TRIES: usize = 64;
@@ -23,7 +23,7 @@ pub const WARMING: &str = "system.baton.warming";
 pub const WARMING_LASTS: Duration = Duration::from_secs(2);
 /// `ls -l` asks for this of every file, unless it is told that there is no such thing here.
 const SELINUX_LABEL: &[u8] = b"security.selinux";
-pub(super) const ACLS: [&[u8]; 2] = [b"system.posix_acl_access", b"system.posix_acl_default"];
+pub(super) const ACLS: [&[u8]; 2] = [baton_wire::premise::ACCESS_LIST, b"system.posix_acl_default"];
 
 impl Filesystem {
     /// Gives these attributes or newer ones, once it is safe to put them in a reply. Await nothing
@@ -216,6 +216,9 @@ impl Filesystem {
         };
         match self.takes_owner(request, &name).await? {
             true => self.as_owner(request, caller::Capability::ActAsOwner, change).await?,
+            false if name.starts_with(b"user.") => {
+                self.if_allowed(request, &[Act::Write(request.ino)], || change(None)).await?
+            }
             false => change(None).await?,
         }
         self.done(request)

@@ -22,6 +22,7 @@ use baton_host::{Map, Signal, Time};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name, NewInode},
+    premise,
 };
 use futures::future::join;
 use zerocopy::IntoBytes;
@@ -135,7 +136,9 @@ impl Filesystem {
             && last.thread != request.pid
             && self.host().now() - last.at < QUEUEING_WITHIN;
         let is_plain = flags.has(libc::O_EXCL) && access.write && !access.sync;
-        if !(has_company && is_plain && self.births.is_checked.get()) {
+        if !(has_company && is_plain && self.births.is_checked.get())
+            || self.refusals.may_be_last_try(request.pid)
+        {
             return None;
         }
         // A default access control list would decide the mode.
@@ -183,7 +186,10 @@ impl Filesystem {
             answered
         };
         let (created, answered) = join(create, answer).await;
-        self.births.end(attr.ino, created.err());
+        // The kernel then tries again, and that try is not foreseen.
+        let failure =
+            created.err().map(|it| if it == premise::OUTDATED { Errno::STALE } else { it });
+        self.births.end(attr.ino, failure);
         answered
     }
 }

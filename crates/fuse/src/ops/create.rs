@@ -18,7 +18,7 @@ use zerocopy::IntoBytes;
 use super::{
     Filesystem, Result,
     names::{Occasion, new_inode},
-    rights::{READ, WRITE},
+    rights::{Act, READ, WRITE},
 };
 
 /// How often the name may come and go between our attempts to create it and to open it.
@@ -73,12 +73,15 @@ impl Filesystem {
         if flags.settles_at_close() {
             self.barriers.anticipate();
         }
+        let acts = [Act::AddName(request.ino)];
         if let Some(foreseen) = self.foresee(request, &inode, flags) {
-            return self.bear(request, (name, inode, flags), foreseen).await;
+            let premise = Box::pin(self.allow(request, acts[0], true)).await?;
+            let birth = Box::pin(self.bear(request, (name, inode, flags), foreseen));
+            return self.client.provided(vec![premise], birth).await;
         }
         for _ in 0..CREATE_TRIES {
-            let created =
-                self.client.create(request.ino, name, inode.clone(), flags.access()).await;
+            let create = || self.client.create(request.ino, name, inode.clone(), flags.access());
+            let created = self.if_allowed(request, &acts, create).await;
             let (attr, opened) = match created {
                 Ok((attr, handle)) => {
                     self.note_made(request, attr.ino);

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use zerocopy::IntoBytes;
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, rights::Act};
 
 /// The door never changes, and nothing behind it has a lifetime.
 const DOOR_TTL: Duration = Duration::from_secs(u32::MAX as u64);
@@ -307,14 +307,16 @@ impl Filesystem {
     }
 
     async fn make(&self, request: &Request, name: &Name, inode: NewInode) -> Result {
-        let attr = self.client.make(request.ino, name, inode).await?;
+        let make = || self.client.make(request.ino, name, inode.clone());
+        let attr = self.if_allowed(request, &[Act::AddName(request.ino)], make).await?;
         self.answer_entry(request, name, Some(&attr), Occasion::Made, &[])
     }
 
     pub(super) async fn link(&self, request: &Request, node: Node, name: &Name) -> Result {
         let (ino, since) = (self.caches.ino_of(node), self.caches.now());
         self.caches.with_inode(ino, Inode::locked_again);
-        let attr = self.client.link(ino, request.ino, name).await?;
+        let link = || self.client.link(ino, request.ino, name);
+        let attr = self.if_allowed(request, &[Act::AddName(request.ino)], link).await?;
         let attr = self.tellable(attr, since, Need::Reply).await?;
         self.answering_with(request, &attr);
         self.answer_entry(request, name, Some(&attr), Occasion::Made, &[])
@@ -327,7 +329,9 @@ impl Filesystem {
         let files = self.caches.files_at(request, place);
         let remove =
             |victim| self.client.remove(request.ino, name, directory, victim, request.caller);
-        let removed = self.sparing(request, victim, remove).await;
+        let acts = [Act::ChangeName(request.ino, name)];
+        let removed =
+            self.if_allowed(request, &acts, || self.sparing(request, victim, remove)).await;
         let removed = self.keep_workplaces(request, &[place], removed).await;
         if removed == Err(Errno::STALE) && directory {
             self.caches.expect_retry(request, &[place], true).await;
@@ -373,7 +377,8 @@ impl Filesystem {
                 let rename = |victim| {
                     self.client.rename(from, to, mode, Expected { victim, cached }, request.caller)
                 };
-                self.sparing(request, victim, rename).await
+                let acts = [from, to].map(|(dir, name)| Act::ChangeName(dir, name));
+                self.if_allowed(request, &acts, || self.sparing(request, victim, rename)).await
             }
             None => Err(Errno::STALE),
         };

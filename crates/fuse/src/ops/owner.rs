@@ -12,7 +12,7 @@ use baton_wire::{
     fs::{Attr, Kind, SetAttr, SetTime},
 };
 
-use super::{Filesystem, Result, attrs::ACLS, rights::WRITE};
+use super::{Filesystem, Result, attrs::ACLS, rights::Act};
 
 impl Filesystem {
     /// `change` is given the owner that the inode must have. If that is not the caller, a capability
@@ -23,7 +23,8 @@ impl Filesystem {
         instead: Capability,
         change: impl AsyncFn(Option<u32>) -> Result<T>,
     ) -> Result<T> {
-        let caller = Some(request.caller.uid).filter(|uid| *uid != 0);
+        let caller = Some(request.caller.uid)
+            .filter(|uid| *uid != 0 || caller::holds(request, instead) == Some(false));
         match change(caller).await {
             Err(Errno::PERM) if caller.is_some() => {
                 let attr = self.client.stat(request.ino).await?;
@@ -67,18 +68,9 @@ impl Filesystem {
             (None, None) => return self.client.set_attr(ino, set).await,
             // Whoever may write may do this too.
             (Some(SetTime::Now), Some(SetTime::Now)) => {
-                if caller.uid != 0 {
-                    let attr = self.client.stat(ino).await?;
-                    let excuses = [Capability::ActAsOwner, Capability::IgnoreModes];
-                    // If we cannot see the caller's groups, the kernel's verdict stands.
-                    if attr.uid != caller.uid
-                        && self.permits(request, &attr, WRITE).await? == Some(false)
-                        && !excuses.into_iter().any(|it| is_capable(it, &attr))
-                    {
-                        return Err(Errno::ACCES);
-                    }
-                }
-                return self.client.set_attr(ino, set).await;
+                return self
+                    .if_allowed(request, &[Act::Touch(ino)], || self.client.set_attr(ino, set))
+                    .await;
             }
             _ => Capability::ActAsOwner,
         };

@@ -1,65 +1,185 @@
-//! What a mode and an access control list allow, for the calls that the kernel does not check in full.
+//! What a mode and an access control list allow.
+//!
+//! The kernel checks a change before it asks for it, and another node's `chmod` can come in between. So each
+//! is judged here too, and made only [if those permissions still hold](baton_wire::premise).
 
 use baton_fuse_proto::request::Request;
-use baton_fuse_sys::caller::is_in_group;
-use baton_wire::fs::Attr;
+use baton_fuse_sys::caller::{self, Capability, is_in_group};
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Name},
+    premise::{self, Premise},
+    timing::PATIENCE,
+};
+use bytes::Bytes;
 
-use super::{Filesystem, Result, attrs::ACLS};
+use super::{Filesystem, Result};
 
 pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;
+const SEARCH: u16 = 1;
 
 const TAG_USER: u16 = 2;
 const TAG_OWNING_GROUP: u16 = 4;
 const TAG_GROUP: u16 = 8;
 
+/// What a change needs leave for.
+#[derive(Clone, Copy)]
+pub(super) enum Act<'a> {
+    Write(Ino),
+    /// Setting both times to the present.
+    Touch(Ino),
+    AddName(Ino),
+    /// Removing the name, or replacing it if it is there.
+    ChangeName(Ino, &'a Name),
+}
+
 impl Filesystem {
-    /// Whether the caller has all of these rights, as acl(5) has it, capabilities aside. `None` if
-    /// that depends on groups of the caller's that we cannot see.
+    /// Makes the change if the caller may, by the permissions at the instant when it is made.
+    pub(super) async fn if_allowed<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: &Request,
+        acts: &[Act<'_>],
+        change: impl Fn() -> F,
+    ) -> Result<T> {
+        let (give_up, mut is_first) = (self.host().now() + PATIENCE, true);
+        loop {
+            let mut premises = Vec::new();
+            for act in acts {
+                premises.push(Box::pin(self.allow(request, *act, is_first)).await?);
+            }
+            match self.client.provided(premises, Box::pin(change())).await {
+                Err(premise::OUTDATED) if is_first || self.host().now() < give_up => {
+                    is_first = false
+                }
+                Err(premise::OUTDATED) => {
+                    tracing::warn!(ino = %request.ino, "EIO: the permissions changed during every attempt");
+                    return Err(Errno::IO);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Of a caller that `/proc` does not show, only the kernel knows the groups and capabilities. Its verdict
+    /// stands at `is_first`, unless that looks wrong. `ESTALE` has it check again.
+    pub(super) async fn allow(
+        &self,
+        request: &Request,
+        act: Act<'_>,
+        is_first: bool,
+    ) -> Result<Premise> {
+        let (ino, wanted) = match act {
+            Act::Write(ino) | Act::Touch(ino) => (ino, WRITE),
+            Act::AddName(dir) | Act::ChangeName(dir, _) => (dir, WRITE | SEARCH),
+        };
+        let attr = match self.client.cached_permissions(ino).filter(|_| is_first) {
+            Some(attr) => attr,
+            None => self.client.stat(ino).await?,
+        };
+        let (mut premise, list) = (Premise::of(&attr), self.list_for(request, &attr).await?);
+        let (uid, has) = (request.caller.uid, |it| caller::is_capable(request, it, &attr));
+        premise.list = (uid != attr.uid).then(|| premise::digest(list.as_ref()));
+        let verdict = verdict(request, &attr, list.as_ref(), wanted);
+        let is_allowed = verdict == Some(true)
+            || matches!(act, Act::Touch(_)) && (uid == attr.uid || has(Capability::ActAsOwner))
+            || has(Capability::IgnoreModes);
+        if !is_allowed && caller::is_visible(request) {
+            return Err(Errno::ACCES);
+        }
+        let is_likely = verdict.is_none() || uid == 0;
+        // The kernel checks that against the owner that it last heard of, and never tries it again.
+        if !is_allowed && !is_likely && matches!(act, Act::Touch(_)) {
+            return Err(Errno::ACCES);
+        }
+        if !(is_allowed || is_first && (is_likely || self.refusals.has_refused(request))) {
+            return Err(Errno::STALE);
+        }
+        if let Act::ChangeName(_, name) = act
+            && u32::from(attr.mode) & libc::S_ISVTX != 0
+            && uid != attr.uid
+        {
+            premise.victims_owner = self.victims_owner(request, (ino, name)).await?;
+        }
+        Ok(premise)
+    }
+
+    /// Whose inode the caller may take this name from, in another's sticky directory. `None` for anybody's.
+    async fn victims_owner(
+        &self,
+        request: &Request,
+        (dir, name): (Ino, &Name),
+    ) -> Result<Option<u32>> {
+        let uid = request.caller.uid;
+        if !caller::holds(request, Capability::ActAsOwner).unwrap_or(uid == 0) {
+            return Ok(Some(uid));
+        }
+        if uid == 0 {
+            return Ok(None);
+        }
+        let victim = self.client.lookup(dir, name).await?;
+        let victim = victim.filter(|it| caller::is_capable(request, Capability::ActAsOwner, it));
+        Ok(Some(victim.map_or(uid, |it| it.uid)))
+    }
+
+    /// As [`verdict`].
     pub(super) async fn permits(
         &self,
         request: &Request,
         attr: &Attr,
         wanted: u16,
     ) -> Result<Option<bool>> {
-        let (caller, covers) = (request.caller, |rights: u16| rights & wanted == wanted);
-        if caller.uid == attr.uid {
-            return Ok(Some(covers(attr.mode >> 6)));
+        Ok(verdict(request, attr, self.list_for(request, attr).await?.as_ref(), wanted))
+    }
+
+    /// The access control list, which has no say over the owner.
+    async fn list_for(&self, request: &Request, attr: &Attr) -> Result<Option<Bytes>> {
+        if request.caller.uid == attr.uid || !attr.has_xattrs {
+            return Ok(None);
         }
-        let xattrs = self.client.xattrs(attr.ino).await?;
-        // With an empty mask, the kernel does not look at the list.
-        let list = xattrs.iter().find(|(name, _)| name == ACLS[0] && attr.mode & 0o070 != 0);
-        // Each entry is a tag, its rights and an id. They follow the list's version.
-        let entries: Vec<_> = match list.and_then(|(_, list)| list.get(4..)) {
-            Some(list) => (list.as_chunks::<8>().0.iter())
-                .map(|&[a, b, c, d, id @ ..]| {
-                    (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]), u32::from_le_bytes(id))
-                })
-                .collect(),
-            None => vec![(TAG_OWNING_GROUP, wanted, 0)],
+        Ok(premise::access_list(&self.client.xattrs(attr.ino).await?).cloned())
+    }
+}
+
+/// Whether the caller has all of these rights, as acl(5) has it, capabilities aside. `None` if
+/// that depends on groups of the caller's that we cannot see.
+fn verdict(request: &Request, attr: &Attr, list: Option<&Bytes>, wanted: u16) -> Option<bool> {
+    let (caller, covers) = (request.caller, |rights: u16| rights & wanted == wanted);
+    if caller.uid == attr.uid {
+        return Some(covers(attr.mode >> 6));
+    }
+    // With an empty mask, the kernel does not look at the list.
+    let list = list.filter(|_| attr.mode & 0o070 != 0);
+    // Each entry is a tag, its rights and an id. They follow the list's version.
+    let entries: Vec<_> = match list.and_then(|list| list.get(4..)) {
+        Some(list) => (list.as_chunks::<8>().0.iter())
+            .map(|&[a, b, c, d, id @ ..]| {
+                (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]), u32::from_le_bytes(id))
+            })
+            .collect(),
+        None => vec![(TAG_OWNING_GROUP, wanted, 0)],
+    };
+    // The group's bits in the mode are the list's mask.
+    let allows = |rights: u16| covers(rights & attr.mode >> 3);
+    let (mut is_member, mut is_in_doubt, mut may_be_barred) = (false, false, false);
+    for (tag, rights, id) in entries {
+        let group = match tag {
+            TAG_USER if id == caller.uid => return Some(allows(rights)),
+            TAG_OWNING_GROUP => attr.gid,
+            TAG_GROUP => id,
+            _ => continue,
         };
-        // The group's bits in the mode are the list's mask.
-        let allows = |rights: u16| covers(rights & attr.mode >> 3);
-        let (mut is_member, mut is_in_doubt, mut may_be_barred) = (false, false, false);
-        for (tag, rights, id) in entries {
-            let group = match tag {
-                TAG_USER if id == caller.uid => return Ok(Some(allows(rights))),
-                TAG_OWNING_GROUP => attr.gid,
-                TAG_GROUP => id,
-                _ => continue,
-            };
-            match (group == caller.gid).then_some(true).or_else(|| is_in_group(request, group)) {
-                Some(true) if allows(rights) => return Ok(Some(true)),
-                Some(true) => is_member = true,
-                Some(false) => {}
-                None => {
-                    is_in_doubt = true;
-                    may_be_barred |= !allows(rights);
-                }
+        match (group == caller.gid).then_some(true).or_else(|| is_in_group(request, group)) {
+            Some(true) if allows(rights) => return Some(true),
+            Some(true) => is_member = true,
+            Some(false) => {}
+            None => {
+                is_in_doubt = true;
+                may_be_barred |= !allows(rights);
             }
         }
-        let is_allowed = !is_member && covers(attr.mode);
-        // A group that allows as much as the others get cannot take that away.
-        Ok((!is_in_doubt || is_allowed && !may_be_barred).then_some(is_allowed))
     }
+    let is_allowed = !is_member && covers(attr.mode);
+    // A group that allows as much as the others get cannot take that away.
+    (!is_in_doubt || is_allowed && !may_be_barred).then_some(is_allowed)
 }

@@ -12,7 +12,7 @@ use baton_wire::{
 };
 use futures::FutureExt;
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, rights::Act};
 
 impl Filesystem {
     /// Serves a `SETATTR` that has a size.
@@ -38,8 +38,9 @@ impl Filesystem {
         }
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
-        let (own, unsettled) =
-            self.truncate_unless_locked(request, args, self.truncate(ino, set)).await?;
+        let by_name = (args.valid & abi::set::HANDLE == 0).then_some(Act::Write(ino));
+        let truncation = self.if_allowed(request, by_name.as_slice(), || self.truncate(ino, set));
+        let (own, unsettled) = self.truncate_unless_locked(request, args, truncation).await?;
         if unsettled.is_watched() && !self.is_settled_later(request, args).await {
             // Other nodes' refreshes wait for their reads, and those for the write token.
             hold = None;

@@ -113,6 +113,7 @@ fn as_link(Graft { dir, name, entry, .. }: &Graft) -> Order {
     let (seq, done_below, abandoned_below, now, evidence, cleared, calm, promises) =
         Default::default();
     Order {
+        premises: Vec::new(),
         session: NOBODY,
         seq,
         done_below,

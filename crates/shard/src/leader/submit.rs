@@ -125,12 +125,13 @@ impl Leader {
         }
     }
 
-    fn order_for(&self, Submit { header, seq, change }: Submit) -> Order {
+    fn order_for(&self, Submit { header, seq, change, premises }: Submit) -> Order {
         let is_mkdir = matches!(&change, Change::Create { inode, .. } if inode.kind == Kind::Dir);
         let may_spread = is_mkdir && self.phase.get() == Phase::Serving;
         let home = may_spread.then(|| self.choose_home()).flatten();
         let is_promised = matches!(change, Change::Flush { .. }) && self.promises_room();
         Order {
+            premises,
             session: header.session,
             seq,
             done_below: header.done_below,

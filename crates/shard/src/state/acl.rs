@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::{records::Xattrs, steps::Seed};
 
-pub const ACCESS: &[u8] = b"system.posix_acl_access";
+pub const ACCESS: &[u8] = baton_wire::premise::ACCESS_LIST;
 const DEFAULT: &[u8] = b"system.posix_acl_default";
 
 const VERSION: [u8; 4] = 2u32.to_le_bytes();

@@ -3,6 +3,7 @@
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{CAPABILITIES, Kind, SetAttr, SetTime, Strip, Timestamp, XattrMode},
+    premise::{self, Premise},
     shard::Detail,
     times::{NANOS_PER_SECOND, advance},
     token::Token,
@@ -91,6 +92,12 @@ fn without_privileges(mode: u16) -> u16 {
 pub fn check_owner(draft: &mut Draft, ino: Ino, owner: Option<u32>) -> Result<(), Halt> {
     let uid = draft.inode(ino)?.attr.uid;
     if owner.is_none_or(|owner| owner == uid) { Ok(()) } else { Err(Errno::PERM.into()) }
+}
+
+pub fn check_premise(draft: &mut Draft, premise: &Premise) -> Result<(), Errno> {
+    let records = draft.records;
+    let inode = draft.load(premise.ino)?;
+    premise.holds_for(&inode.attr, || records.xattrs(inode)).then_some(()).ok_or(premise::OUTDATED)
 }
 
 fn change_access(draft: &mut Draft, ino: Ino) -> Result<(), Errno> {

@@ -3,6 +3,7 @@
 use baton_wire::{
     Errno, Ino, ProjectId, SessionId, ShardId, Since,
     fs::{Attr, Data, Entry, Kind, Name, Timestamp},
+    premise::Premise,
     shard::{Change, Detail, ticket},
     times::advance,
     token::{Token, WriteToken},
@@ -37,6 +38,8 @@ pub struct Order {
     /// A [`Command::Calm`](super::Command::Calm) that rides along.
     pub calm: Option<u64>,
     pub promises: Promises,
+    #[serde(with = "Since::<8>")]
+    pub premises: Vec<Premise>,
 }
 
 /// What a change needs to know from outside its shard.
@@ -169,6 +172,10 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
     if evidence.is_cramped && takes_room(&order.change) {
         return Err(Errno::NOSPC.into());
     }
+    let (premises, shard) = (&order.premises[..], draft.shard);
+    for premise in premises.iter().filter(|it| it.ino.shard() == shard) {
+        attributes::check_premise(draft, premise)?;
+    }
     owners::check(draft, order)?;
     match &order.change {
         Change::Create { dir, name, inode, write, reserved } => {
@@ -178,9 +185,14 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
             namespace::create(draft, evidence, (*dir, name), inode, write.then_some(session))
         }
         Change::Link { dir, name, ino } => namespace::link(draft, evidence, (*dir, name), *ino),
-        Change::Remove { dir, name, directory, victim, caller } => {
-            namespace::remove(draft, evidence, (*dir, name), *directory, *victim, *caller)
-        }
+        Change::Remove { dir, name, directory, victim, caller } => namespace::remove(
+            draft,
+            evidence,
+            (*dir, name),
+            *directory,
+            *victim,
+            (*caller, premises),
+        ),
         Change::Rename { dir, name, to_dir, to_name, mode, victim, cached, caller, to_seq: _ } => {
             namespace::rename(
                 draft,
@@ -189,7 +201,7 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
                 (*to_dir, to_name),
                 *mode,
                 [cached[0], victim.or(cached[1])],
-                *caller,
+                (*caller, premises),
             )
         }
         Change::SetAttr { ino, set } => attributes::set_attr(draft, session, *ino, set),

@@ -3,6 +3,7 @@
 use baton_wire::{
     Errno, Ino, ProjectId, SessionId,
     fs::{Attr, Caller, Entry, Kind, Name, NewInode, RenameMode},
+    premise::Premise,
     shard::{Detail, NO_DIRECTORY},
     token::WriteToken,
 };
@@ -21,6 +22,8 @@ const TARGET_MAX: usize = 4095;
 
 /// A name in a directory.
 type Place<'a> = (Ino, &'a Name);
+/// A caller, and what their mount has allowed the change by.
+type Judged<'a> = (Caller, &'a [Premise]);
 
 pub fn create(
     draft: &mut Draft,
@@ -73,7 +76,7 @@ pub fn remove(
     place: Place,
     directory: bool,
     victim: Option<Ino>,
-    caller: Caller,
+    caller: Judged,
 ) -> Result<Detail, Halt> {
     let entry = draft.entry(place.0, place.1)?.ok_or(Errno::NOENT)?;
     check_kind(entry, directory)?;
@@ -95,7 +98,7 @@ pub fn rename(
     to: Place,
     mode: RenameMode,
     expected: [Option<Ino>; 2],
-    caller: Caller,
+    caller: Judged,
 ) -> Result<Detail, Halt> {
     to.1.check()?;
     let moved = draft.entry(from.0, from.1)?.ok_or(Errno::NOENT)?;
@@ -117,13 +120,15 @@ pub fn rename(
     } else {
         let owner = required_owner(&draft.load(from.0)?.attr, caller);
         let [old, new] = [from, to].map(|(dir, name)| draft.records.link(dir, name.cookie()));
-        let mut steps = vec![Step::Move {
+        let is_far = |it: &&Premise| it.ino == to.0 && to.0.shard() != draft.shard;
+        let mut steps = Vec::from_iter(caller.1.iter().find(is_far).copied().map(Step::Require));
+        steps.push(Step::Move {
             ino: moved.ino,
             to: (to.0, to.1.cookie()),
             owner,
             project: entered,
             from: old,
-        }];
+        });
         // The victim goes before the names do: it may be the very directory that `moved` leaves.
         let owner = required_owner(&to_dir, caller);
         steps.extend(other.map(|Entry { ino, .. }| match mode {
@@ -261,8 +266,11 @@ fn check_expected(found: Option<Entry>, expected: Option<Ino>) -> Result<(), Err
     if is_wrong { Err(Errno::STALE) } else { Ok(()) }
 }
 
-/// In a sticky directory, a caller who is neither root nor its owner may remove only their own.
-fn required_owner(dir: &Attr, caller: Caller) -> Option<u32> {
+/// In a sticky directory, a caller who is neither privileged nor its owner may remove only their own.
+fn required_owner(dir: &Attr, (caller, premises): Judged) -> Option<u32> {
+    if let Some(premise) = premises.iter().find(|it| it.ino == dir.ino) {
+        return premise.victims_owner;
+    }
     (dir.mode & STICKY != 0 && caller.uid != 0 && caller.uid != dir.uid).then_some(caller.uid)
 }
 

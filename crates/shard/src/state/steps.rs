@@ -4,13 +4,14 @@
 use baton_wire::{
     Errno, Ino, ProjectId, ShardId, Since,
     fs::{Attr, Caller, Data, Entry, Kind, Name},
+    premise::Premise,
     token::Token,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    clones,
+    attributes, clones,
     draft::{Draft, Halt, Stall, verdict},
     inode::Inode,
     links::{self, Link},
@@ -73,6 +74,8 @@ pub enum Step {
         #[serde(with = "Since::<7>")]
         project: ProjectId,
     },
+    /// Only checks. It goes with a change to a name in that directory, whose claim holds off any `chmod`.
+    Require(Premise),
 }
 
 /// A new inode, after it has inherited from its directory.
@@ -99,6 +102,7 @@ impl Step {
             | Self::Unlink { ino, .. }
             | Self::Adopt { ino, .. }
             | Self::Move { ino, .. } => ino.shard(),
+            Self::Require(premise) => premise.ino.shard(),
             Self::LockMoves => MOVE_LOCK.shard(),
         }
     }
@@ -106,7 +110,7 @@ impl Step {
     /// What the step holds while it is prepared: an inode, or in it the name with that cookie.
     pub fn claim(&self) -> Option<(Ino, Option<u64>)> {
         match self {
-            Self::Bear { .. } => None,
+            Self::Bear { .. } | Self::Require(_) => None,
             Self::Bind { dir, name, .. } => Some((*dir, Some(name.cookie()))),
             Self::Link { ino, .. }
             | Self::Unlink { ino, .. }
@@ -173,6 +177,7 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
             let link = draft.records.link(place.0, place.1);
             links::put(draft, *ino, link, link, *project)?;
         }
+        Step::Require(premise) => attributes::check_premise(draft, premise)?,
         Step::LockMoves => {}
     }
     Ok(None)

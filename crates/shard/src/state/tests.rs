@@ -57,6 +57,7 @@ impl Shard {
         );
         let seq = self.index;
         let order = Order {
+            premises: Vec::new(),
             session: SESSION,
             seq,
             done_below: 0,

@@ -251,7 +251,9 @@ impl Mount {
 
     pub async fn try_submit(&self, about: Ino, change: Change) -> Result<Answer, Refusal> {
         let (shard, seq) = (about.shard(), self.draw(about.shard()));
-        let answer = self.call(shard, &Submit { header: self.header(shard), seq, change }).await;
+        let answer = self
+            .call(shard, &Submit { header: self.header(shard), seq, change, premises: Vec::new() })
+            .await;
         self.forget(shard, seq);
         answer
     }

@@ -47,7 +47,7 @@ fn a_retry_gets_the_first_outcome_even_from_another_leader() {
             mount.draw(shard),
             Change::Append { ino, data: Data::Inline("x".into()), strip: Default::default() },
         );
-        let submit = Submit { header: mount.header(shard), seq, change };
+        let submit = Submit { header: mount.header(shard), seq, change, premises: Vec::new() };
         let first = mount.call(shard, &submit).await.unwrap();
         farm.kill(mount.leader(shard));
         let second = mount.call(shard, &submit).await.unwrap();
@@ -61,7 +61,7 @@ fn an_abandoned_change_is_cancelled_by_the_next() {
     script(async |farm| {
         let (mount, shard) = (farm.mount().await, ROOT.shard());
         let (seq, change) = (mount.draw(shard), create(ROOT, "late", Kind::File, false));
-        let late = Submit { header: mount.header(shard), seq, change };
+        let late = Submit { header: mount.header(shard), seq, change, premises: Vec::new() };
         mount.forget(shard, seq);
         mount.make(ROOT, "next", Kind::File).await.unwrap();
         farm.kill(mount.leader(shard));
@@ -91,7 +91,12 @@ fn a_request_waits_until_the_expiries_that_it_knows_are_logged() {
     script(async |farm| {
         let (mount, doomed, shard) = (farm.mount().await, farm.mount().await, ROOT.shard());
         let (seq, change) = (mount.draw(shard), create(ROOT, "f", Kind::File, false));
-        let submit = Submit { header: Header { expiry: 1, ..mount.header(shard) }, seq, change };
+        let submit = Submit {
+            header: Header { expiry: 1, ..mount.header(shard) },
+            seq,
+            change,
+            premises: Vec::new(),
+        };
         let answer = farm.background(async move { mount.call(shard, &submit).await });
         farm.sleep(ms(2000)).await;
         assert!(!answer.is_done());

@@ -99,7 +99,8 @@ async fn expect_refusals(stage: &Stage, liar: &Rpc, ino: Ino) {
         Query::Push { ino, what: Lasting::Owner },
     ];
     let asks = queries.map(|query| Request::Ask(Ask { header, confirm: false, query }));
-    let submit = |(change, seq)| Request::Submit(Submit { header, seq, change });
+    let submit =
+        |(change, seq)| Request::Submit(Submit { header, seq, change, premises: Vec::new() });
     for request in changes(ino).into_iter().zip(1000..).map(submit).chain(asks) {
         let leader = stage.leader_of(ROOT).await;
         let direct = match &request {

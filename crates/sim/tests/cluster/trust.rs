@@ -67,7 +67,10 @@ fn a_node_cannot_act_in_anothers_session() {
         let (dir, caller) = (ROOT, Caller::default());
         let change =
             Change::Remove { dir, name: name("f"), directory: false, victim: None, caller };
-        let (submit, leader) = (Submit { header, seq: 1000, change }, stage.leader_of(ROOT).await);
+        let (submit, leader) = (
+            Submit { header, seq: 1000, change, premises: Vec::new() },
+            stage.leader_of(ROOT).await,
+        );
         assert!(is_refused(&thief, Detour { leader, request: submit.clone().into() }).await);
         assert!(is_refused(&thief, submit).await);
 
