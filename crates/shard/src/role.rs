@@ -21,7 +21,7 @@ use baton_wire::{
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
     snapshot::{AwaitSnapshot, ListChanged, ReadPast},
     timing::{HOLD, PULSE_EVERY},
-    token::{Push, Recall, RecallWrite, Refresh, YieldPages},
+    token::{Purge, Push, Recall, RecallWrite, Refresh, YieldPages},
 };
 use futures::future::join_all;
 
@@ -225,6 +225,7 @@ impl ShardRole {
         relay::serve::<Refresh>(&rpc);
         relay::serve::<YieldPages>(&rpc);
         relay::serve::<Push>(&rpc);
+        relay::serve::<Purge>(&rpc);
 
         self.around.rpc.serve(move |from, detour: Detour| {
             let rpc = rpc.clone();

@@ -350,6 +350,11 @@ impl Mount {
     }
 
     /// Sets the inode's one extended attribute.
+    /// As after the write-back of a mapping that has outlived its descriptor.
+    pub async fn purge_others(&self, ino: Ino) -> Outcome<()> {
+        self.modify("purge", ino, (), async move |client| client.purge_others(ino).await).await
+    }
+
     pub async fn set_xattr(&self, ino: Ino, value: Bytes) -> Outcome<()> {
         self.modify("set xattr", ino, value.clone(), async move |client| {
             client.set_xattr(ino, "user.note".into(), Some(value), XattrMode::Any).await

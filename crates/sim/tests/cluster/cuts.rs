@@ -118,6 +118,18 @@ fn a_writer_that_its_leader_cannot_reach_is_recalled_and_loses_nothing() {
 }
 
 #[test]
+fn a_reader_that_its_leader_cannot_reach_is_purged() {
+    play(async |s| {
+        let ino = s.quiet_file("table", text("old")).await;
+        let _reader = s.a.open(ino, false).await.unwrap();
+        s.world.partition(&[A], &[s.leader_of(ino).await]);
+        let writer = s.b.open(ino, true).await.unwrap();
+        s.b.write(ino, writer, 0, text("new")).await.unwrap();
+        assert_eq!(s.within(4 * SECOND, s.b.purge_others(ino)).await, Ok(()));
+    });
+}
+
+#[test]
 fn a_mount_that_its_leader_cannot_reach_goes_on_caching() {
     for is_one_way in [false, true] {
         play(async |s| {
