@@ -99,12 +99,22 @@ impl Admin {
 
     /// Asks the council's leader, and gives up if there is none.
     pub async fn ask<C: Call<Reply = Led<T>>, T>(&self, request: &C) -> Result<T> {
-        let reply = self.rpc.host().timeout(COUNCIL_PATIENCE, self.council.call(request)).await;
+        self.ask_for_work(request, Duration::ZERO).await
+    }
+
+    /// The same for a request that can take this long to carry out.
+    pub async fn ask_for_work<C: Call<Reply = Led<T>>, T>(
+        &self,
+        request: &C,
+        work: Duration,
+    ) -> Result<T> {
+        let patience = COUNCIL_PATIENCE + work;
+        let reply = self.rpc.host().timeout(patience, self.council.call(request)).await;
         reply.map_err(|_| {
             anyhow!(
                 "the council did not answer within {} s: most of its five nodes are down, or out \
                  of reach from here",
-                COUNCIL_PATIENCE.as_secs()
+                patience.as_secs()
             )
         })
     }

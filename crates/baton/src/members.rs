@@ -203,7 +203,7 @@ async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
 async fn evict(admin: &Admin, node: NodeId) -> Result<()> {
     match find(&admin.ask(&GetStatus).await?, node)?.session {
         Some(session) => {
-            admin.ask(&Evict { session }).await??;
+            admin.ask_for_work(&Evict { session }, baton_wire::timing::LEASE).await??;
             println!("Node {node} is fenced: nothing that it had yet to save will be applied.");
         }
         None => println!("Node {node} has no session, so it holds no locks or tokens."),

@@ -54,6 +54,7 @@ struct Lease {
     /// The silence that this leader allows, if that is more than a lease.
     reprieve: Duration,
     expiring: bool,
+    is_evicted: bool,
     acknowledged: u64,
     /// In order of version.
     windows: VecDeque<Window>,
@@ -105,6 +106,7 @@ impl Leases {
         if let Some(lease) = self.sessions.get_mut(&session) {
             (lease.silence, lease.reprieve) = (Duration::ZERO, Duration::ZERO);
             lease.acknowledged = lease.acknowledged.max(acknowledged);
+            lease.expiring |= lease.is_evicted;
         }
     }
 
@@ -144,6 +146,12 @@ impl Leases {
     /// Stops renewing a session, because its expiry is about to be proposed.
     pub fn condemn(&mut self, session: SessionId) {
         self.sessions.entry(session).or_default().expiring = true;
+    }
+
+    /// Condemns a session at its next renewal, whose answer will tell it so. A silent one must use its lease
+    /// up: until then it, and any shard that is cut off with it, go on with its changes.
+    pub fn evict(&mut self, session: SessionId) {
+        self.sessions.entry(session).or_default().is_evicted = true;
     }
 
     /// Counts time spent listening. Condemns the sessions whose leases ran out in it, and gives them.

@@ -101,7 +101,7 @@ impl Leader {
         self.confirm().await?;
         if self.council.state().is_live(session) {
             tracing::warn!(%session, "an operator is evicting a session");
-            self.leases.borrow_mut().condemn(session);
+            self.leases.borrow_mut().evict(session);
         } else if !self.council.state().map().has_expired(session) {
             return Ok(Err(Denied::Unknown));
         }

@@ -2,7 +2,8 @@
 
 use baton_sim::name;
 use baton_wire::{
-    Errno, Role,
+    Address, Errno, Role, SessionId,
+    admin::Evict,
     council::{Renew, WatchMap},
     fs::{Kind, Lock, LockFamily, LockMode},
     shard::{Ask, Change, Detour, Request, Submit},
@@ -398,5 +399,25 @@ fn in_a_minority_a_dozen_requests_in_a_row_fail_within_twenty_seconds() {
             }
         };
         s.within(20 * SECOND, in_a_row).await;
+    });
+}
+
+#[test]
+fn an_evicted_mount_changes_nothing_though_neither_it_nor_the_shard_has_heard() {
+    play(async |s| {
+        s.world.sleep(5 * SECOND).await;
+        let ino = s.a.make(ROOT, &name("frame"), Kind::File, 0).await.unwrap();
+        let incarnation = s.map().await.sessions[&A].incarnation;
+        s.intercept(Verdict::Drop, |packet| {
+            let is_cut_off = |end: Address| end.node == A || end.role == Role::Shard;
+            let is_pulse = packet.from.role == Role::Shard && packet.to.role == Role::Council;
+            is_cut_off(packet.from) != is_cut_off(packet.to) && !is_pulse
+        });
+        let eviction = s.ask(Evict { session: SessionId { node: A, incarnation } });
+        assert_eq!(s.within(15 * SECOND, eviction).await, Ok(()));
+        let late = s.within(MINUTE, s.a.remove(ROOT, &name("frame"), false)).await;
+        assert_eq!(late, Err(Errno::IO));
+        s.release();
+        assert_eq!(s.within(2 * MINUTE, s.b.lookup(ROOT, &name("frame"))).await, Ok(Some(ino)));
     });
 }
