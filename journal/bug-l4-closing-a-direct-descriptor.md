@@ -11,6 +11,6 @@ that the kernel names `iou-…`, unless the file has both `O_NONBLOCK` and `O_DI
 **Cost.** One read of `/proc` at a handle's first write, and at its first after each `close`. A commit for each write through a ring, and for every write if the daemon is in another
 pid namespace than its callers.
 
-**Not covered.** Before Linux 6.6, a file that is open for both reading and writing is written through the page cache, and those writes are still buffered. We ran only Linux 7.3.
+**Not covered.** Before Linux 6.6, a file that is open for both reading and writing is written through the page cache, and those writes were still buffered. We ran only Linux 7.3. [That and two more holes have since been mended](bug-host-3-holders-4-io-uring-saved-nothing.md).
 
 **Test.** `closing_a_direct_descriptor_saves_its_writes`, in the `calls` suite.

@@ -47,7 +47,7 @@ pub use moves::parents::Outcome;
 pub use open_file::{OpenFile, OpenFlags};
 pub use pages::size_refused;
 pub use size::ends::Ends;
-pub use size::freeze::Freeze;
+pub use size::freeze::{Freeze, HeldRead};
 pub use size::overshoots::{IN_THE_WAY, Shield};
 pub use size::probe::{DOOR, Door, Errand};
 pub use ttl::Lifetimes;

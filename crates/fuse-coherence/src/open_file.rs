@@ -61,9 +61,9 @@ pub struct OpenFile {
     pub has_locked: bool,
     /// The thread that opened it.
     pub opener: u32,
-    /// Since the last `FLUSH` it has been written through a descriptor, whose `close` will send another.
+    /// The thread that wrote through it last, unless that was an `io_uring`'s worker.
     #[serde(skip)]
-    pub awaits_flush: bool,
+    pub plain_writer: Option<u32>,
 }
 
 impl OpenFile {
@@ -91,7 +91,7 @@ impl OpenFile {
             has_written: false,
             has_locked: word & 2 != 0,
             opener: (word >> OPENER_SHIFT) as u32,
-            awaits_flush: false,
+            plain_writer: None,
         }
     }
 }

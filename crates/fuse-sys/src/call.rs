@@ -159,6 +159,14 @@ impl Call {
     }
 }
 
+/// Whether the thread is seen to be making a write of its own. An `io_uring` can also put it to work on its way
+/// out of any call.
+pub async fn is_plain_write(host: &Host, thread: u32) -> bool {
+    let writes = |call: Call| call.as_write().is_some() || call.as_batch().is_some();
+    // That function is called through a table, so it exists.
+    Call::of(host, thread).await.is_some_and(writes) && !caller::is_within(thread, " io_write+")
+}
+
 /// Whether the sleeping thread's `SETATTR` began as a request to change attributes, and not inside
 /// a write. `None` if its stack does not say.
 pub fn asked_for_attributes(thread: u32) -> Option<bool> {

@@ -4,12 +4,17 @@ use std::{
     ffi::CStr,
     fs::{self, File},
     io::{self, Write},
-    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    os::{
+        fd::{AsRawFd, FromRawFd, OwnedFd},
+        unix::fs::FileExt,
+    },
     ptr,
     sync::atomic::{AtomicU32, Ordering::SeqCst},
+    thread,
 };
 
 use rustix::{
+    fs::{Mode, OFlags},
     mm::{MapFlags, ProtFlags, mmap, munmap},
     process::{Pid, Signal, kill_process},
 };
@@ -115,4 +120,78 @@ fn closing_a_direct_descriptor_saves_its_writes() {
     assert_eq!(ring.call([CLOSE, 0, 0, 0, 0, 1 << 32, 0, 0]), 0);
     kill_process(daemon, Signal::KILL).unwrap();
     assert_eq!(fs::read(cluster.mount(2).join("frame")).unwrap().len(), 6 + bytes.len());
+}
+
+/// Before Linux 6.6 a file that can be read is written through the page cache. From 6.12 on, a ring makes
+/// a write with `O_DIRECT` from the program's own thread.
+#[test]
+fn each_write_through_a_ring_is_saved_and_shown() {
+    const HEADER: u64 = 4096;
+    let (cluster, bytes) = (Cluster::up(), vec![1u8; 70_000]);
+    let (size, mut unsaved) = (HEADER + bytes.len() as u64, Vec::new());
+    let modes = [libc::O_WRONLY, libc::O_RDWR];
+    let flags = [0, libc::O_DIRECT, libc::O_DIRECT | libc::O_NONBLOCK];
+    for flags in modes.into_iter().flat_map(|mode| flags.map(|it| it | mode)) {
+        for has_header in [false, true] {
+            let name = format!("flags {flags:#o}, header {has_header}");
+            let [here, there] = [1, 2].map(|node| cluster.mount(node).join(&name));
+            let how = OFlags::from_bits_retain(flags as u32) | OFlags::CREATE;
+            let mut file = File::from(rustix::fs::open(here, how, Mode::RWXU).unwrap());
+            let ring = match Ring::holding(&file) {
+                Ok(ring) => ring,
+                Err(error) => {
+                    return eprintln!("skipped, since there is no io_uring here: {error}");
+                }
+            };
+            if has_header {
+                file.write_all(&[2; HEADER as usize]).unwrap();
+            }
+            assert_eq!(ring.write(&bytes, HEADER, 0).unwrap(), bytes.len());
+            // It gives the committed size, and fetches no buffer.
+            if fs::metadata(there).unwrap().len() != size {
+                unsaved.push(name);
+            }
+        }
+    }
+    assert!(unsaved.is_empty(), "{unsaved:?}");
+}
+
+/// Each waits for the other's refresh, and before Linux 6.6 with a page locked.
+#[test]
+fn rings_on_two_nodes_lengthen_one_file_side_by_side() {
+    const RECORD: usize = 1000;
+    const RECORDS: usize = 60;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("records");
+    fs::write(path(0), []).unwrap();
+    let files = [1, 2].map(|node| File::options().read(true).write(true).open(path(node)).unwrap());
+    let [Ok(first), Ok(second)] = files.each_ref().map(Ring::holding) else {
+        return eprintln!("skipped, since there is no io_uring here");
+    };
+    let offset = |number| (number * RECORD) as u64;
+    let check = |file: &File, number| {
+        let mut record = [0; RECORD];
+        file.read_exact_at(&mut record, offset(number)).unwrap();
+        assert_eq!(record, [number as u8 + 1; RECORD]);
+    };
+    thread::scope(|scope| {
+        for (turn, (ring, file)) in [&first, &second].into_iter().zip(&files).enumerate() {
+            scope.spawn(move || {
+                for number in (turn..RECORDS).step_by(2) {
+                    let record = [number as u8 + 1; RECORD];
+                    // One that could be an append at an end that has moved must be made again.
+                    let mut done = 0;
+                    while done < RECORD {
+                        match ring.write(&record[done..], offset(number) + done as u64, 0) {
+                            Ok(count) => done += count,
+                            Err(error) => assert_eq!(error.raw_os_error(), Some(libc::ESTALE)),
+                        }
+                    }
+                    check(file, number);
+                }
+            });
+        }
+    });
+    let reader = File::open(path(0)).unwrap();
+    (0..RECORDS).for_each(|number| check(&reader, number));
 }

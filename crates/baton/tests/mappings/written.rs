@@ -1,6 +1,11 @@
-//! Mapped pages that a `write` has filled, which it does with no read before Linux 6.6 (K2).
+//! Stores beside `read` and `write` on one node. Before Linux 6.6 a `write` fills pages with no read (K2),
+//! and a call that goes past the page cache does not have its dirty pages written back.
 
-use std::{fs, os::unix::fs::FileExt, thread};
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    thread,
+};
 
 use crate::{Mapping, common::Cluster, updater, word_at, writer};
 
@@ -52,4 +57,34 @@ fn a_store_that_answers_a_write_before_it_has_returned_is_kept() {
             thread::yield_now();
         }
     });
+}
+
+#[test]
+fn a_write_is_not_undone_by_an_earlier_store() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("state");
+    fs::write(path(0), [0; 2 * PAGE]).unwrap();
+    let (file, other) = (updater(&path(0)), writer(&path(0)));
+    let mapping = Mapping::to_write(&file, 2 * PAGE);
+    let words = [PAGE - 16, PAGE - 8, PAGE, PAGE + 8];
+    words.iter().for_each(|at| mapping.store(*at, 1));
+    other.write_all_at(&2_u64.to_le_bytes().repeat(2), words[1] as u64).unwrap();
+    other.sync_all().unwrap();
+    assert_eq!(words.map(|at| word_at(&path(1), at)), [1, 2, 2, 1]);
+    assert_eq!(words.map(|at| mapping.load(at)), [1, 2, 2, 1]);
+}
+
+#[test]
+fn a_read_through_a_descriptor_that_appends_sees_an_earlier_store() {
+    let cluster = Cluster::up();
+    let path = cluster.mount(0).join("state");
+    fs::write(&path, [0; PAGE]).unwrap();
+    let (file, log) =
+        (updater(&path), File::options().read(true).append(true).open(&path).unwrap());
+    let (mapping, mut word) = (Mapping::to_write(&file, PAGE), [0; 8]);
+    for number in 1..=3 {
+        mapping.store(8, number);
+        log.read_exact_at(&mut word, 8).unwrap();
+        assert_eq!(u64::from_le_bytes(word), number);
+    }
 }

@@ -260,6 +260,12 @@ impl Caches {
         (self.twins.borrow().files.get(&ino).map_or(0, BTreeMap::len) * page_len()) as u64
     }
 
+    /// Whether any page with these bytes is one of those.
+    pub fn may_have_stores(&self, ino: Ino, bytes: Range<u64>) -> bool {
+        let pages = bytes.start - bytes.start % page_len() as u64..bytes.end;
+        self.twins.borrow().files.get(&ino).is_some_and(|twins| twins.range(pages).next().is_some())
+    }
+
     pub fn needs_twins(&self, ino: Ino) -> bool {
         self.with_inode(ino, |inode| inode.storers > 0) == Some(true)
     }

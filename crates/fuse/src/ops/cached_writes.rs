@@ -12,7 +12,7 @@
 
 use std::{cell::RefCell, ops::Range};
 
-use baton_fuse_coherence::Inode;
+use baton_fuse_coherence::{HeldRead, Inode};
 use baton_fuse_proto::{
     abi::{IoIn, flag},
     request::Request,
@@ -58,11 +58,13 @@ impl Drop for Listed<'_> {
 
 impl Filesystem {
     /// Serves a write through a handle that uses the page cache. `place` gives where an append has landed.
-    pub(super) async fn write_cached(
-        &self,
+    /// Keep `locked_page` until the write is answered.
+    pub(super) async fn write_cached<'a>(
+        &'a self,
         request: &Request,
         args: &IoIn,
         data: Bytes,
+        locked_page: &mut Option<HeldRead<'a>>,
         place: impl AsyncFnOnce(Bytes) -> Result<Option<u64>>,
     ) -> Result<Option<u64>> {
         let (ino, bytes, page) = (request.ino, bytes_of(args), page_size() as u64);
@@ -90,7 +92,7 @@ impl Filesystem {
             self.caches.writing_pages(ino, (part.start, written), false);
         }
         // Like the page of an unanswered read, it shows nothing, and a yield must not wait for it.
-        let _held = locked.map(|place| self.caches.hold_read(ino, page_at(place)));
+        *locked_page = locked.map(|place| self.caches.hold_read(ino, page_at(place)));
         let unplaced = Unplaced { bytes: bytes.clone(), data: Some(data), was_dirty: false };
         self.cached_writes.unplaced.borrow_mut().insert(ino, unplaced);
         let (listed, was_unwatched) = (Listed(&self.cached_writes, ino), self.is_unwatched(ino));
@@ -120,6 +122,16 @@ impl Filesystem {
             self.caches.start_purge(ino);
         }
         placed
+    }
+
+    /// Call it before a read or write that goes past the page cache. These kernels leave its pages dirty, so a
+    /// read would miss their stores, and a write be undone by them.
+    pub(super) async fn save_earlier_stores(&self, ino: Ino, args: &IoIn) {
+        if !self.caches.features.map_direct_files
+            && self.caches.may_have_stores(ino, bytes_of(args))
+        {
+            Box::pin(self.caches.clone().yield_pages(ino, bytes_of(args))).await;
+        }
     }
 
     /// Keeps a write-back from overtaking a write to the same bytes that the client has already.

@@ -113,7 +113,7 @@ impl Filesystem {
             has_written: false,
             has_locked: false,
             opener: request.pid,
-            awaits_flush: false,
+            plain_writer: None,
         };
         self.files.borrow_mut().insert(handle.0, file);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
@@ -154,7 +154,6 @@ impl Filesystem {
 
     /// `close` waits for this, and not for the release.
     pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
-        self.files.borrow_mut().entry(args.handle).and_modify(|file| file.awaits_flush = false);
         if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.writes()) {
             self.settle_orphans(request.ino).await;
         }

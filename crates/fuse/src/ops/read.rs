@@ -58,6 +58,7 @@ impl Filesystem {
     }
 
     pub(super) async fn read_direct(&self, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+        self.save_earlier_stores(ino, args).await;
         let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
         let len = parts.iter().map(Bytes::len).sum::<usize>();
         if len > 0 {

@@ -8,7 +8,7 @@ use baton_fuse_proto::{
     abi::{self, flag},
     request::Request,
 };
-use baton_fuse_sys::caller;
+use baton_fuse_sys::{call, caller};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
@@ -67,15 +67,20 @@ impl Filesystem {
         let file = self.drop_privileges(request, args.handle, unprivileged).await?;
         // The kernel's offset for an append is only its own idea of the size.
         let place = async |data| self.place((request, args), data, ends, file.direct).await;
-        let mut hold = None;
+        let (mut hold, mut locked_page) = (None, None);
         let will_settle = || asks_for_sync || self.client.is_mapped_elsewhere(ino);
+        if file.direct {
+            self.save_earlier_stores(ino, args).await;
+        }
         let appended = match file.direct {
             true if self.caches.needs_shield(ino) && !will_settle() => {
                 let hold = hold.insert(Box::pin(self.client.hold(ino)).await?);
                 Box::pin(hold.lend_to(place(data))).await?
             }
             true => place(data).await?,
-            false => Box::pin(self.write_cached(request, args, data, place)).await?,
+            false => {
+                Box::pin(self.write_cached(request, args, data, &mut locked_page, place)).await?
+            }
         };
         let (wrong_from, wrong_len) =
             appended.map_or((args.offset, len), |offset| (offset.min(args.offset), 0));
@@ -87,12 +92,13 @@ impl Filesystem {
         let mut synced = Ok(());
         let is_saved = goes_through && self.client.is_saved(handle);
         let is_synchronous = asks_for_sync
-            || !self.will_be_flushed(request, args)
+            || !self.is_plain_write(request, args).await
             || !is_saved && !self.barriers.cover().await
             || is_saved
                 && !(file.direct && will_settle())
                 && !self.barriers.cover_committed(ino).await;
-        if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
+        let fsync_follows = asks_for_sync && !file.direct;
+        if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && !fsync_follows {
             // Other nodes' refreshes may need the token.
             hold = None;
             let has_sequel = Box::pin(self.is_sure_of_sequel(request, args)).await;
@@ -144,16 +150,20 @@ impl Filesystem {
         Ok(shield)
     }
 
-    /// Whether a `FLUSH` is sure to follow this write. An `io_uring` can have a file open with no
-    /// descriptor, and closing that sends only a `RELEASE`, for which nobody waits.
-    fn will_be_flushed(&self, request: &Request, args: &abi::IoIn) -> bool {
-        // With both of these, a ring writes from the program's own thread.
-        const INLINE: i32 = libc::O_NONBLOCK | libc::O_DIRECT;
+    /// Whether the write surely is no `io_uring`'s, so that a `FLUSH` will follow. A ring can have a file open
+    /// with no descriptor, and closing that sends only a `RELEASE`, for which nobody waits.
+    async fn is_plain_write(&self, request: &Request, args: &abi::IoIn) -> bool {
+        let thread = request.pid;
+        // A ring may make such a write from the program's own thread, and leaves any other to a worker.
+        if args.flags as i32 & libc::O_DIRECT != 0 {
+            return Box::pin(call::is_plain_write(self.host(), thread)).await;
+        }
         let mut files = self.files.borrow_mut();
         let Some(file) = files.get_mut(&args.handle) else { return false };
-        file.awaits_flush = file.awaits_flush
-            || args.flags as i32 & INLINE != INLINE && caller::is_programs_own(request.pid);
-        file.awaits_flush
+        if file.plain_writer != Some(thread) {
+            file.plain_writer = caller::is_programs_own(thread).then_some(thread);
+        }
+        file.plain_writer.is_some()
     }
 
     /// Writing takes away a file's capabilities and, unless the writer is privileged, its set-id bits.
