@@ -14,7 +14,7 @@ use std::{
 
 use baton_fuse_sys::caller::{self, State};
 use baton_host::race;
-use baton_wire::{Ino, timing::PATIENCE};
+use baton_wire::{Ino, fs::Attr, timing::PATIENCE};
 use futures::channel::oneshot;
 
 use super::probe::this_thread;
@@ -83,8 +83,12 @@ impl Caches {
     }
 
     async fn start_rise(self: &Rc<Self>, ino: Ino) -> bool {
-        let look = |it: &mut Inode| (it.told().size, it.size_check());
-        let Some((size @ 1.., check)) = self.with_inode(ino, look) else { return false };
+        let look = |it: &mut Inode| (*it.told(), it.size_check());
+        let Some((told @ Attr { size: size @ 1.., .. }, check)) = self.with_inode(ino, look) else {
+            return false;
+        };
+        // A truncation that waits for this rise may be answered before our caller hears that it has landed.
+        self.show(&told);
         self.with_inode(ino, |inode| inode.begin_rise(size));
         // It is counted until it has landed, whether or not anyone still waits for it.
         let (caches, (sender, has_risen)) = (self.clone(), oneshot::channel());

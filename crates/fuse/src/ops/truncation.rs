@@ -75,8 +75,8 @@ impl Filesystem {
             let newest = freeze.newest(own);
             // The caller clears whatever lies beyond the reply's size, stores included. Pages that are owned
             // were yielded to any later change. Others may be old, so there a larger size waits for its refresh.
-            let is_due = |held: &Attr| held.version > newest.version && self.caches.owns_pages(ino);
-            held.filter(|held| held.size < newest.size || is_due(held)).unwrap_or(newest)
+            let is_due = |held: &Attr| held.size < newest.size || self.caches.owns_pages(ino);
+            held.filter(|held| held.version > newest.version && is_due(held)).unwrap_or(newest)
         };
         // Each wait may have let another size be told, a knock begin, or a reader open the file.
         loop {
