@@ -55,6 +55,8 @@ pub struct Barriers {
     caches: Rc<Caches>,
     /// Before Linux 6.16 a write-back counts as over once the kernel has copied the page.
     can_work: bool,
+    /// If not, no barrier goes up, and so no write is buffered.
+    can_see_holder: bool,
     holder: Arc<Holder>,
     limits: Limits,
     /// A write has needed the latest barrier.
@@ -87,8 +89,8 @@ impl Barrier {
 
 impl Barriers {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
-        let can_work = caches.features.waits_for_write_backs()
-            && fs::exists(holder::PLACE_OF_WAIT).unwrap_or(false);
+        let can_work = caches.features.waits_for_write_backs();
+        let can_see_holder = fs::exists(holder::PLACE_OF_WAIT).unwrap_or(false);
         // A predecessor's barrier may still be in the kernel.
         let last_number = Cell::new(caches.host.random() % IDS);
         let (holder, open, closed, losses_told, changed) = Default::default();
@@ -101,6 +103,7 @@ impl Barriers {
             client,
             caches,
             can_work,
+            can_see_holder,
             holder,
             limits,
             was_needed: Cell::new(false),
@@ -143,7 +146,7 @@ impl Barriers {
     }
 
     fn begin_if(self: &Rc<Self>, is_likely_needed: bool) {
-        if is_likely_needed && !self.caches.may_dirty_over(STRANDED_MAX) {
+        if is_likely_needed && self.can_see_holder && !self.caches.may_dirty_over(STRANDED_MAX) {
             self.open.borrow_mut().get_or_insert_with(|| self.begin());
         }
     }
@@ -163,8 +166,8 @@ impl Barriers {
     }
 
     async fn put_up(self: &Rc<Self>) -> bool {
-        if self.is_up() {
-            return true;
+        if self.is_up() || !self.can_see_holder {
+            return self.is_up();
         }
         let host = &self.caches.host;
         let begun = self.open.borrow_mut().get_or_insert_with(|| self.begin()).begun;

@@ -230,6 +230,28 @@ fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping_under_a_memory_l
     assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
 }
 
+/// A kernel that is built without symbols has no such file.
+#[test]
+fn syncfs_saves_on_a_node_that_has_no_wchan() {
+    let cluster = Cluster::up();
+    cluster.sh(r#"cc -shared -fPIC -o hide.so -x c - <<'END'
+            #include <string.h>
+            #include <sys/syscall.h>
+            #include <unistd.h>
+            int statx(int dir, const char *path, int flags, unsigned mask, void *status) {
+                if (path && strstr(path, "/wchan")) path = "/proc/none";
+                return syscall(SYS_statx, dir, path, flags, mask, status);
+            }
+END
+        baton dev kill . 1; LD_PRELOAD=$PWD/hide.so baton dev restart . 1"#);
+    let mut file = File::create(cluster.mount(1).join("log")).unwrap();
+    for count in 1..=3 {
+        file.write_all(&[1; 100_000]).unwrap();
+        rustix::fs::syncfs(&file).unwrap();
+        assert_eq!(fs::metadata(cluster.mount(2).join("log")).unwrap().len(), count * 100_000);
+    }
+}
+
 /// An open bug: the daemon hears of a store only by its write-back, for which `syncfs` does not wait.
 #[test]
 fn syncfs_saves_stores_into_a_mapping() {
