@@ -15,10 +15,10 @@ use crate::{
     caller,
 };
 
-/// How long to wait for a caller to fall asleep. The call counts as hidden after that.
-const LOOKS_MAX: usize = 10_000;
 const YIELDS_MAX: usize = 2;
-const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// How soon, and at last how often, a caller that has yet to fall asleep is looked at.
+const LOOK_FIRST: Duration = Duration::from_millis(1);
+const LOOK_EVERY: Duration = Duration::from_millis(8);
 
 /// A system call's number and arguments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,15 +51,20 @@ impl Call {
     ///
     /// A call shows only while its thread sleeps. That thread may have been put off the processor
     /// after it sent the request, most often by us, but it has nothing left to do except sleep.
+    ///
+    /// No time proves that a call is hidden, and only the starved caller waits for the answer. So there is no limit.
     pub async fn of(host: &Host, thread: u32) -> Option<Self> {
-        for look in 0..LOOKS_MAX {
+        let (mut yields, mut pause) = (0..YIELDS_MAX, LOOK_FIRST);
+        loop {
             match caller::read(thread, "syscall")? {
                 text if !text.starts_with("running") => return Self::parse(&text),
-                _ if look < YIELDS_MAX => std::thread::yield_now(),
-                _ => host.sleep(LOOK_EVERY).await,
+                _ if yields.next().is_some() => std::thread::yield_now(),
+                _ => {
+                    host.sleep(pause).await;
+                    pause = LOOK_EVERY.min(pause * 2);
+                }
             }
         }
-        None
     }
 
     /// The same, but a thread that has yet to fall asleep counts as hidden.

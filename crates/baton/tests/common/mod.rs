@@ -9,6 +9,7 @@ pub mod load;
 pub mod runbook;
 pub mod signals;
 pub mod small;
+pub mod starved;
 
 use std::{
     ffi::OsStr,

@@ -18,6 +18,7 @@ use crate::{
     common::{
         Cluster,
         gate::{await_lapse, is_open},
+        starved::{Starved, restart_with_mock_proc},
         within,
     },
     lapses::{LINGER, NODE, Paused, look_after, supervisor},
@@ -452,6 +453,25 @@ fn an_append_that_begins_between_two_daemons_leaves_the_right_position() {
     fs::write(&scene.there, "oldnew").unwrap();
     log.write_all(b"est").unwrap();
     assert_eq!(log.stream_position().unwrap(), 9);
+}
+
+/// Each answer at the gate wakes all its threads, and one that gets no CPU then shows as running.
+#[test]
+fn a_starved_copy_during_a_lapse_reports_no_old_end() {
+    let scene = Scene::new();
+    restart_with_mock_proc(&scene.cluster, NODE);
+    let file = File::open(&scene.here).unwrap();
+    let copy = File::create(scene.here.with_file_name("copy")).unwrap();
+    scene.await_open_gate();
+    let outcome = scene.after_growth(b"new", || {
+        let starved = Starved::this_thread(&scene.cluster);
+        thread::spawn(move || {
+            thread::sleep(std::time::Duration::from_secs(30));
+            drop(starved);
+        });
+        rustix::fs::copy_file_range(&file, Some(&mut 3), &copy, None, 100)
+    });
+    assert!(matches!(outcome, Ok(3) | Err(rustix::io::Errno::PERM)), "{outcome:?}");
 }
 
 #[test]

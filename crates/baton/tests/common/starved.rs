@@ -1,0 +1,52 @@
+//! Showing one daemon a thread that gets no CPU. To starve one for real would hold up other tests' mounts,
+//! and cannot be aimed at a moment.
+
+use std::{fs, path::PathBuf};
+
+use super::Cluster;
+
+/// Restarts the node so that files below the cluster's directory stand in for those of `/proc`.
+pub fn restart_with_mock_proc(cluster: &Cluster, node: usize) {
+    cluster.sh(&format!(
+        r#"cc -shared -fPIC -o proc.so -DTOP="\"$PWD\"" -x c - <<'END'
+            #include <stdio.h>
+            #include <string.h>
+            #include <sys/syscall.h>
+            #include <unistd.h>
+            int open64(const char *path, int flags, int mode) {{
+                const int working_directory = -100;
+                char mock[4096];
+                snprintf(mock, sizeof mock, "%s%s", TOP, path);
+                int fd = strncmp(path, "/proc/", 6) ? -1 : syscall(SYS_openat, working_directory, mock, flags, mode);
+                return fd >= 0 ? fd : syscall(SYS_openat, working_directory, path, flags, mode);
+            }}
+END
+        baton dev kill . {node}; LD_PRELOAD=$PWD/proc.so baton dev restart . {node}"#
+    ));
+}
+
+/// While it lives, the thread seems to that node to have been woken inside FUSE, and to wait for a CPU.
+pub struct Starved(PathBuf);
+
+impl Starved {
+    pub fn this_thread(cluster: &Cluster) -> Self {
+        let thread = rustix::thread::gettid().as_raw_nonzero();
+        let dir = cluster.dir().join(format!("proc/{thread}/task/{thread}"));
+        let files = [
+            ("status", "Name:\tjob\nState:\tR (running)\n"),
+            ("syscall", "running\n"),
+            ("stack", "[<0>] request_wait_answer+0x0/0x1\n[<0>] fuse_lookup_name+0x0/0x1\n"),
+        ];
+        let draft = dir.with_extension("new");
+        fs::create_dir_all(&draft).unwrap();
+        files.iter().for_each(|(name, text)| fs::write(draft.join(name), text).unwrap());
+        fs::rename(draft, &dir).unwrap();
+        Self(dir)
+    }
+}
+
+impl Drop for Starved {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.0);
+    }
+}
