@@ -26,6 +26,7 @@ mod parents;
 mod places;
 mod programs;
 mod read;
+mod removals;
 mod rights;
 mod rollback;
 mod samba;

@@ -25,7 +25,12 @@ use rustix::fs::{
 };
 
 use crate::{
-    common::{Cluster, load, signals::signal, within},
+    common::{
+        Cluster, load,
+        signals::signal,
+        starved::{Starved, restart_with_mock_proc},
+        within,
+    },
     names::directory,
     rounds, while_checking,
 };
@@ -163,6 +168,65 @@ fn a_working_directorys_path_follows_a_move_by_another_mount() {
          cd mnt/0/wip/shot/sub
          mv $other/wip/shot $other/final/shot
          [[ $(readlink /proc/$$/cwd) == */final/shot/sub ]]");
+}
+
+#[test]
+fn a_working_directory_loses_its_path_when_another_mount_removes_or_replaces_it() {
+    let cluster = Cluster::up();
+    let removals: [fn(&Path) -> std::io::Result<()>; _] = [
+        |dir| fs::remove_dir(dir),
+        |dir| fs::remove_dir(dir).and_then(|()| fs::create_dir(dir)),
+        |dir| fs::remove_dir_all(dir.parent().unwrap()),
+        |dir| fs::rename(dir.with_file_name("new"), dir),
+    ];
+    for (round, remove) in (0..12).zip(removals.iter().cycle()) {
+        let [here, there] = directory(&cluster, round);
+        ["wip/shot", "wip/new"].iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
+        let idler = Program::within(&here.join("wip/shot"));
+        remove(&there.join("wip/shot")).unwrap();
+        assert_eq!(idler.path(&here), Path::new("wip/shot (deleted)"), "round {round}");
+    }
+}
+
+#[test]
+fn a_mount_that_has_missed_the_removal_of_a_working_directory_catches_up() {
+    let cluster = Cluster::up();
+    let [here, there] = [4, 1].map(|node| cluster.mount(node));
+    let dirs = ["wip/shot", "old/shot"];
+    dirs.iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
+    let idlers = dirs.map(|dir| Program::within(&here.join(dir)));
+    cluster.sh("baton dev isolate . 4; rm -r mnt/1/wip/shot mnt/1/old; sleep 5; baton dev heal .");
+    let gone = dirs.map(|dir| PathBuf::from(format!("{dir} (deleted)")));
+    within(4 * SURVEY_EVERY, || (idlers.each_ref().map(|it| it.path(&here)) == gone).then_some(()));
+}
+
+/// The first move waits for that thread's reply to land, and stops waiting after a time. The second must not
+/// take that for its own time.
+#[test]
+fn a_working_directory_follows_moves_beside_a_starved_caller_in_another_directory() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 4);
+    let [here, there] = [4, 1].map(|node| cluster.mount(node));
+    cluster.sh("mkdir -p mnt/1/tasks/0 mnt/1/frames; touch mnt/1/frames/old");
+    let idler = Program::within(&here.join("tasks/0"));
+    let ([(looked, has_looked), (end, has_ended)], cluster) =
+        ([(); 2].map(|()| mpsc::channel::<()>()), &cluster);
+    thread::scope(|scope| {
+        let (frame, _end) = (here.join("frames/old"), end);
+        scope.spawn(move || {
+            // Its reply is followed until it has landed, whether or not the name had a lifetime.
+            fs::remove_file(frame).unwrap();
+            let _starved = Starved::this_thread(cluster);
+            drop(looked);
+            has_ended.recv()
+        });
+        let _ = has_looked.recv();
+        for turn in 1..=4 {
+            let [from, to] = [turn - 1, turn].map(|it| PathBuf::from(format!("tasks/{it}")));
+            fs::rename(there.join(from), there.join(&to)).unwrap();
+            assert_eq!(idler.path(&here), to);
+        }
+    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::{pin::pin, rc::Rc, time::Duration};
 
 use baton_fuse_proto::request::{Node, Request};
 use baton_fuse_sys::{pool::Watched, stack};
-use baton_host::{Map, Signal, Time};
+use baton_host::{Map, Signal, Time, race};
 use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
@@ -40,6 +40,10 @@ pub struct Places {
 pub struct Following {
     /// There has been news since the last round began.
     is_due: bool,
+    /// That news is of another move, so the round has an old place.
+    has_moved_on: bool,
+    /// The round has put it in that place, and waits only for earlier replies to land.
+    is_placed: bool,
     /// A walk has been waiting for it since the last attempt.
     is_awaited: bool,
     /// A reply of ours may make the kernel drop its name, or has.
@@ -88,6 +92,18 @@ impl Caches {
         followed.entry(ino).or_default().is_due = true;
     }
 
+    /// The same for one that has been seen to be elsewhere. A round that has placed it already ends, and its
+    /// wait does not count: that was for no lock that this move needs.
+    pub fn follow_anew(&self, ino: Ino) {
+        self.start_following(ino);
+        let Places { followed, changed, .. } = &mut *self.places.borrow_mut();
+        if let Some(it) = followed.get_mut(&ino) {
+            it.has_moved_on = true;
+            it.held_since = it.held_since.filter(|_| !it.is_placed);
+            changed.notify();
+        }
+    }
+
     /// The same for a walk that cannot go on until then.
     pub fn follow_for_walk(&self, ino: Ino) {
         self.start_following(ino);
@@ -132,7 +148,11 @@ impl Caches {
     }
 
     pub fn begin_round(&self, ino: Ino) {
-        self.places.borrow_mut().followed.entry(ino).and_modify(|it| it.is_due = false);
+        self.places
+            .borrow_mut()
+            .followed
+            .entry(ino)
+            .and_modify(|it| (it.is_due, it.has_moved_on, it.is_placed) = (false, false, false));
     }
 
     /// Notes whether the next wait is for the kernel.
@@ -203,6 +223,14 @@ impl Caches {
         next.is_none()
     }
 
+    /// Drops the name that a removed directory has in a removed parent.
+    pub async fn unname(&self, ino: Ino, place @ (parent, name): (Node, &Name)) {
+        let name = name.clone();
+        let dropped = self.name_threads.run_watched(move |device| device.drop_name(parent, &name));
+        self.watch_thread(&[ino], dropped).await;
+        self.victims.borrow_mut().told(place, None);
+    }
+
     /// Has the directory get a fresh id in its new place after all, or calls that off.
     pub fn set_abandoned(&self, ino: Ino, is_abandoned: bool) {
         self.nodes.borrow_mut().set_abandoned(ino, is_abandoned);
@@ -256,12 +284,25 @@ impl Caches {
         Unanswered(self, request.unique)
     }
 
-    /// Ends once no lookup that has been sent by now can make the kernel drop the directory's name.
-    pub async fn lookups_landed(&self, ino: Ino) {
-        // Otherwise no reply is to take the name, and a mover need not wait long for other names' callers.
-        let is_safe = || !self.is_endangered(ino);
-        self.watch_step(&[ino], is_safe, self.lookups_answered(ino)).await;
-        self.watch_step(&[ino], || is_safe() || self.has_stuck_caller(), self.all_landed()).await;
+    /// Ends once no lookup that has been sent by now can make the kernel drop the directory's name. False if
+    /// it has been moved again first.
+    pub async fn lookups_landed(&self, ino: Ino) -> bool {
+        self.places.borrow_mut().followed.entry(ino).and_modify(|it| it.is_placed = true);
+        let landed = async {
+            // Otherwise no reply is to take the name, and a mover need not wait long for other names' callers.
+            let is_safe = || !self.is_endangered(ino);
+            self.watch_step(&[ino], is_safe, self.lookups_answered(ino)).await;
+            self.watch_step(&[ino], || is_safe() || self.has_stuck_caller(), self.all_landed())
+                .await;
+            true
+        };
+        let moved_on = async {
+            while !self.following(ino).is_some_and(|it| it.has_moved_on) {
+                self.place_changed().await;
+            }
+            false
+        };
+        race(landed, moved_on).await.into_inner()
     }
 
     /// Ends once no walk that has passed `parent` is yet to be told of the directory's name there. A lookup

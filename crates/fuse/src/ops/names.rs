@@ -326,6 +326,8 @@ impl Filesystem {
         let (place, retry) =
             ((request.node, name), self.caches.retries.borrow_mut().take(request.pid));
         let victim = self.victim(request, place, &retry).filter(|_| directory);
+        let dir =
+            directory.then(|| victim.or(self.caches.directory_at(request.pid, place))).flatten();
         let files = self.caches.files_at(request, place);
         let remove =
             |victim| self.client.remove(request.ino, name, directory, victim, request.caller);
@@ -338,6 +340,12 @@ impl Filesystem {
         }
         removed?;
         victim.inspect(|victim| self.caches.changed(*victim));
+        let mut _closure = None;
+        if let Some(dir) = dir {
+            // Until the reply, the kernel has the name.
+            _closure = Some(self.caches.close(&[request.node]));
+            self.announce_move(&[dir]).await;
+        }
         self.caches.show_changes(&[request.node]).await;
         self.keep_linked(&files, &[request.node]).await;
         for ino in files {
@@ -410,6 +418,9 @@ impl Filesystem {
             let drains =
                 own.iter().zip(left).filter_map(|(it, left)| Some(it.as_ref()?.drain(left)));
             join(join_all(drains), self.announce_move(&dirs)).await;
+            if let Some(replaced) = other.filter(|it| swapped.is_none() && *it != moved) {
+                self.announce_move(&[replaced.ino]).await;
+            }
         }
         self.caches.show_changes(&[request.node, to_dir]).await;
         if mode == RenameMode::Replace {

@@ -111,7 +111,7 @@ impl Filesystem {
                 return;
             }
             if self.is_unmoved(notice, ino).await == Ok(false) {
-                self.caches.start_following(ino);
+                self.caches.follow_anew(ino);
             }
         }
     }
@@ -165,7 +165,7 @@ impl Filesystem {
                 return Result::Ok(true);
             }
             if !has_moved() {
-                self.caches.start_following(ino);
+                self.caches.follow_anew(ino);
                 self.followed(ino, |_| has_moved()).await;
             }
             Ok(has_moved())

@@ -54,27 +54,32 @@ impl Filesystem {
         }
     }
 
-    /// Has other mounts follow our own move of these directories, while the kernel holds its locks for that.
+    /// Has other mounts follow our own move or removal of these directories, while the kernel holds its locks for that.
     pub(super) async fn announce_move(&self, dirs: &[Ino]) {
         join_all(dirs.iter().map(|dir| self.client.push(*dir, Lasting::Place))).await;
     }
 
-    /// Another mount has moved this directory. A push that takes long is repeated, and must not start afresh.
+    /// Another mount has moved or removed this directory. A push that takes long is repeated, and must not start afresh.
     pub async fn push_place(&self, ino: Ino) {
         self.caches.set_abandoned(ino, false);
-        if self.caches.keeps_id(ino) && !self.is_at_home(ino).await {
-            self.caches.start_following(ino);
+        if self.caches.keeps_id(ino) {
+            match self.client.stat(ino).await {
+                Err(Errno::STALE) | Ok(Attr { nlink: 0, .. }) => {
+                    return self.push_removal(ino).await;
+                }
+                Ok(dir) if self.is_at_home(&dir).await => {}
+                _ => self.caches.follow_anew(ino),
+            }
         }
         self.followed(ino, |_| false).await;
     }
 
-    async fn is_at_home(&self, ino: Ino) -> bool {
-        let Some((parent, name)) = self.caches.place_of(self.caches.own_node(ino)) else {
+    async fn is_at_home(&self, dir: &Attr) -> bool {
+        let Some((parent, name)) = self.caches.place_of(self.caches.own_node(dir.ino)) else {
             return false;
         };
-        let Ok(dir) = self.client.stat(ino).await else { return false };
         dir.parent == self.caches.ino_of(parent)
-            && self.has_name(dir.parent, &name, ino).await == Ok(true)
+            && self.has_name(dir.parent, &name, dir.ino).await == Ok(true)
     }
 
     /// Waits until the directory is in its place. False if the kernel's locks are not to be had.
@@ -105,7 +110,10 @@ impl Filesystem {
                     continue;
                 }
                 Ok(true) => pause = RETRY_AFTER,
-                Err(Errno::STALE) => self.caches.set_abandoned(ino, true),
+                Err(Errno::STALE) => {
+                    let is_done = Box::pin(self.unname_if_removed(ino)).await;
+                    self.caches.set_abandoned(ino, is_done);
+                }
                 // The cluster is out of reach. The next survey or lookup starts again.
                 Err(_) => {}
             }
@@ -167,7 +175,9 @@ impl Filesystem {
         }
         // A lookup that was to confirm the old name makes the kernel drop whatever name the directory
         // has by then. `getcwd` fails until that is looked up again.
-        caches.lookups_landed(ino).await;
+        if !caches.lookups_landed(ino).await {
+            return Ok(false);
+        }
         let is_found = caches.watch_thread(&[ino], caches.door.look_up(path_along(&steps))).await;
         Ok(is_found || !steps.iter().any(|step| self.is_in_motion(step)))
     }

@@ -88,7 +88,7 @@ impl Filesystem {
         outcome
     }
 
-    async fn is_removed(&self, ino: Ino) -> bool {
+    pub(super) async fn is_removed(&self, ino: Ino) -> bool {
         matches!(self.client.stat(ino).await, Err(Errno::STALE) | Ok(Attr { nlink: 0, .. }))
     }
 

@@ -1,0 +1,60 @@
+//! Making `getcwd` fail in a directory that another node has removed.
+//!
+//! A recall only ends the name's lifetime, which `getcwd` does not check. So the removal is pushed as a move is,
+//! and a thread of ours looks the name up. The kernel then drops it if it still means that directory. To drop
+//! it by a notification could hit a new directory of that name.
+
+use std::{ffi::OsStr, future::pending, os::unix::ffi::OsStrExt, time::Duration};
+
+use baton_host::race;
+use baton_wire::{Errno, Ino, timing::WINDOW};
+
+use super::{Filesystem, parents::path_along};
+
+/// A lookup that takes longer may be waiting for the parent's lock.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(5);
+/// The name's lifetime is over by then, even if its eviction is still waiting for that lock.
+const LIFETIME_OVER: Duration = WINDOW.saturating_mul(2);
+
+impl Filesystem {
+    /// An `rmdir` here may have the parent's lock, and be waiting for the remover's mount in the same way.
+    /// So the remover waits long only for the sake of a program that works in the directory.
+    pub(super) async fn push_removal(&self, ino: Ino) {
+        self.caches.follow_anew(ino);
+        let unused = async {
+            self.host().sleep(LOOKUP_PATIENCE).await;
+            if self.caches.workplaces().await.contains(&ino) {
+                pending().await
+            }
+        };
+        race(self.followed(ino, |_| false), unused).await;
+    }
+
+    /// False if the kernel may still have the name of a removed directory. The next survey then tries again.
+    pub(super) async fn unname_if_removed(&self, ino: Ino) -> bool {
+        let caches = &self.caches;
+        let Some((parent, name)) = caches.place_of(caches.own_node(ino)) else { return true };
+        let has_name = || caches.tenant((parent, &name)) == Some(ino);
+        if !has_name() || !caches.unheld(ino, self.is_removed(ino)).await {
+            return true;
+        }
+        let give_up = self.host().now() + LIFETIME_OVER;
+        caches.set_held(ino, true);
+        while has_name() && self.host().now() < give_up {
+            match caches.unheld(ino, self.steps_to(caches.ino_of(parent))).await {
+                Ok(Some(steps)) => {
+                    let path = path_along(&steps).join(OsStr::from_bytes(&name.0));
+                    caches.watch_thread(&[ino], caches.door.look_up(path)).await;
+                }
+                Ok(None) => {}
+                // No path leads to the parent, so no other directory can have got the name.
+                Err(Errno::STALE) => caches.unname(ino, (parent, &name)).await,
+                Err(_) => break,
+            }
+            if has_name() {
+                self.host().sleep(LOOKUP_PATIENCE).await;
+            }
+        }
+        !has_name()
+    }
+}
