@@ -106,6 +106,7 @@ impl Caches {
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
             inode.aliases = Aliases::unknown();
+            inode.was_written_back = inode.has_closed_storer && inode.is_paged;
             inode.has_unclaimed_pages = inode.spares_pages() && !self.client.has_claimed(*ino);
         }
         (self.inodes, self.nodes, self.victims) = (inodes.into(), nodes.into(), victims.into());

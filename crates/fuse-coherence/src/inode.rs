@@ -144,6 +144,9 @@ pub struct Inode {
     rising_to: u64,
     /// A descriptor of one of those has been closed, so no `close` need follow a mapping's end.
     pub has_closed_storer: bool,
+    /// Since the first of those, a mapping has had pages written back.
+    #[serde(skip)]
+    pub was_written_back: bool,
     /// An append has landed beyond the offset that the kernel gave it, or before.
     pub has_stray_appends: bool,
     /// No change of content up to this version has a lease left to break.
@@ -256,6 +259,7 @@ impl Inode {
             rises: 0,
             rising_to: 0,
             has_closed_storer: false,
+            was_written_back: false,
             has_stray_appends: false,
             announced_version: 0,
             watch_slot: None,

@@ -334,10 +334,10 @@ impl Caches {
         let cut = self.claim_for_knock(ino).await.ok()?;
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
-        let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));
+        let knock = self.door.knock(ino);
         self.host.spawn(async move {
             let _ = sender.send(knock.await);
-            drop((disturbance, cut, fall));
+            drop((cut, fall));
             caches.with_inode(ino, Inode::end_knock);
             caches.progress.notify();
         });
@@ -354,11 +354,10 @@ impl Caches {
         if begun != Some(true) {
             return;
         }
-        let (caches, began, disturbance) = (self.clone(), self.tick(), self.disturb(ino));
+        let (caches, began) = (self.clone(), self.tick());
         let purge = self.page_threads.run(move |device| device.drop_pages(ino, 0, 0));
         self.host.spawn(async move {
             purge.await;
-            drop(disturbance);
             caches.with_inode(ino, |inode| {
                 inode.purging = inode.purging.saturating_sub(1);
                 inode.has_unclaimed_pages &= inode.purging > 0;
@@ -377,7 +376,6 @@ impl Caches {
     pub async fn purge_written(self: &Rc<Self>, ino: Ino, offset: u64, len: u64) {
         self.purge_if_closed(ino, |_| true);
         if self.with_inode(ino, |inode| inode.has_pages()) == Some(true) {
-            let _disturbance = self.disturb(ino);
             self.page_threads.run(move |device| device.drop_pages(ino, offset, len)).await;
         }
     }
@@ -517,7 +515,7 @@ impl Caches {
             inode.storers = inode.storers.saturating_sub(flags.may_store().into());
             if inode.storers == 0 {
                 self.twins.borrow_mut().remove(ino);
-                inode.has_closed_storer = false;
+                (inode.has_closed_storer, inode.was_written_back) = (false, false);
             }
             if inode.readers == 0 {
                 (inode.is_paged, inode.has_cached_handle) = (false, false);

@@ -38,6 +38,7 @@ pub mod opcode {
     pub const CREATE: u32 = 35;
     pub const INTERRUPT: u32 = 36;
     pub const DESTROY: u32 = 38;
+    pub const NOTIFY_REPLY: u32 = 41;
     pub const BATCH_FORGET: u32 = 42;
     pub const FALLOCATE: u32 = 43;
     pub const READDIRPLUS: u32 = 44;
@@ -51,6 +52,7 @@ pub mod notify {
     pub const INVAL_INODE: i32 = 2;
     pub const INVAL_ENTRY: i32 = 3;
     pub const STORE: i32 = 4;
+    pub const RETRIEVE: i32 = 5;
     pub const RESEND: i32 = 7;
     pub const PRUNE: i32 = 9;
 }
@@ -169,5 +171,6 @@ layouts! {
     }
     InvalInode { node: u64, offset: i64, len: i64 }
     Store { node: u64, offset: u64, size: u32, padding: u32 }
+    Retrieve { unique: u64, node: u64, offset: u64, size: u32, padding: u32 }
     InvalEntry { dir: u64, name_len: u32, flags: u32 }
 }

@@ -167,6 +167,11 @@ fn decode_op(header: &abi::InHeader, mut body: Body) -> Result<Op, Errno> {
             let io: abi::IoIn = body.take()?;
             Op::Write(io, body.bytes(io.size)?)
         }
+        // It brings pages that we have asked for, and is laid out as a write-back with no handle.
+        opcode::NOTIFY_REPLY => {
+            let io = abi::IoIn { io_flags: abi::flag::WRITE_CACHE, ..body.take()? };
+            Op::Write(io, body.bytes(io.size)?)
+        }
         opcode::FALLOCATE => Op::Fallocate(body.take()?),
         opcode::LSEEK => Op::Seek(body.take()?),
         opcode::FSYNC => Op::Fsync { handle: body.take()? },

@@ -104,6 +104,14 @@ impl Device {
         self.send_in_parts(0, notify::STORE, body).is_ok()
     }
 
+    /// Has the kernel queue a request of this number with the bytes of a page, or with none if that is not cached.
+    /// It never blocks.
+    pub fn retrieve_page(&self, unique: u64, ino: Ino, offset: u64) -> Result<(), OsError> {
+        let size = rustix::param::page_size() as u32;
+        let args = abi::Retrieve { unique, node: ino.0, offset, size, padding: 0 };
+        self.send(0, notify::RETRIEVE, [args.as_bytes(), &[]])
+    }
+
     /// Raises the kernel's size to `size`, even during a truncation. It then waits for the read of the
     /// last page, if there is one.
     ///

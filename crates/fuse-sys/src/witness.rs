@@ -45,6 +45,8 @@ const LANDINGS_MAX: u32 = 1024;
 const EXCUSES_MAX: u32 = 16_384;
 const PINS_MAX: u32 = MAX_PAGES_PER_REQUEST as u32;
 const COUNTS: u32 = 2;
+/// Marks an inode number among the losses as only [untracked](Findings::untracked). No file's has this bit.
+const UNTRACKED: u64 = 1 << 63;
 /// The kernel's table of unanswered requests, as in `fuse_req_hash`.
 const BUCKET_BITS: u32 = 8;
 const GOLDEN_RATIO: u64 = 0x61c8_8646_80b5_83eb;
@@ -125,6 +127,7 @@ enum Sight {
     Harmless,
     Pinned,
     Lost,
+    Untracked,
 }
 
 /// What a program has found at a place in the table of requests.
@@ -146,6 +149,9 @@ pub struct Unseen {
 #[derive(Default)]
 pub struct Findings {
     pub lost: Set<Ino>,
+    /// These have had an orphan whose end went unseen. It had no pin, and its file no mapping any more. So it
+    /// can have been filled only if the file was mapped earlier, by a file system that takes plain references.
+    pub untracked: Set<Ino>,
     /// Something has gone unrecorded, so any file may have lost bytes.
     pub has_missed: bool,
     /// These have orphans that are clean, and pinned by something other than our own requests. A
@@ -157,6 +163,8 @@ pub struct Witness {
     maps: Maps,
     /// Those for the [`TRACEPOINTS`], and then three that are run on demand.
     programs: [Program; 6],
+    /// Another of those, which each daemon loads for itself.
+    list_held: Program,
     links: Vec<OwnedFd>,
     shelf: Shelf,
 }
@@ -186,14 +194,16 @@ impl Witness {
             author.list_pins()?,
             author.list_unseen()?,
         ];
-        let mut witness = Self { maps, programs, links: Vec::new(), shelf: Shelf::new()? };
+        let list_held = author.list_held()?;
+        let mut witness =
+            Self { maps, programs, list_held, links: Vec::new(), shelf: Shelf::new()? };
         witness.programs[Self::LOOK].run(&[0])?;
         witness.shelve()?;
         Ok(witness)
     }
 
     /// `shelf` is what [`Self::as_fd`] gave in a predecessor.
-    pub fn inherit(shelf: OwnedFd) -> io::Result<Self> {
+    pub fn inherit(shelf: OwnedFd, device: u32) -> io::Result<Self> {
         let (shelf, kept) = Shelf::clear(shelf);
         let mut kept = kept.into_iter();
         let mut next = || kept.next().ok_or_else(|| io::Error::other("its programs have gone"));
@@ -209,7 +219,10 @@ impl Witness {
             }
         };
         let programs = [next()?, next()?, next()?, next()?, next()?, next()?].map(Program);
-        let mut witness = Self { maps, programs, links: kept.collect(), shelf };
+        let layout = Layout::of(&Btf::of_kernel_with("fuse")?)?;
+        let list_held =
+            Author { layout: &layout, maps: &maps, device: device as i32 }.list_held()?;
+        let mut witness = Self { maps, programs, list_held, links: kept.collect(), shelf };
         witness.shelve()?;
         while witness.maps.pins.take(&()).is_some() {}
         Ok(witness)
@@ -252,13 +265,13 @@ impl Witness {
 
     /// The pages of an unanswered request's buffer that are this mount's, or may have been.
     pub fn pins_of(&self, device: &Device, unique: u64) -> io::Result<Vec<Pin>> {
-        self.list_request(Self::LIST_PINS, device, unique)
+        self.list_request(&self.programs[Self::LIST_PINS], device, unique)
     }
 
     /// For an unanswered write through the page cache.
     pub fn unseen_pages_of(&self, device: &Device, unique: u64) -> io::Result<Unseen> {
         let mut unseen = Unseen::default();
-        for page in self.list_request(Self::LIST_UNSEEN, device, unique)? {
+        for page in self.list_request(&self.programs[Self::LIST_UNSEEN], device, unique)? {
             match page.mapping {
                 0 => unseen.dropped.push(page.place),
                 _ => unseen.locked = Some(page.place),
@@ -267,7 +280,18 @@ impl Witness {
         Ok(unseen)
     }
 
-    fn list_request(&self, program: usize, device: &Device, unique: u64) -> io::Result<Vec<Pin>> {
+    /// The places in a write-back of the pages that direct I/O may fill after their bytes were taken. Before
+    /// Linux 6.16 it has only copies of the pages, and so shows none.
+    pub fn held_pages_of(&self, device: &Device, unique: u64) -> io::Result<Vec<u64>> {
+        Ok(self.list_request(&self.list_held, device, unique)?.iter().map(|it| it.place).collect())
+    }
+
+    fn list_request(
+        &self,
+        program: &Program,
+        device: &Device,
+        unique: u64,
+    ) -> io::Result<Vec<Pin>> {
         let bucket = unique.wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - BUCKET_BITS);
         for _ in 0..WALKS_MAX {
             if let Some(pins) = self.list_bucket(program, device, bucket, unique)? {
@@ -280,14 +304,14 @@ impl Witness {
     /// A `unique` of 0 stands for every request. `None` if there is no such request.
     fn list_bucket(
         &self,
-        program: usize,
+        program: &Program,
         device: &Device,
         bucket: u64,
         unique: u64,
     ) -> io::Result<Option<Vec<Pin>>> {
         let (device, mut pins) = (device.as_raw_fd() as u64, None::<Vec<Pin>>);
         for place in 0.. {
-            let found = self.programs[program].run(&[device, bucket, place, unique])?;
+            let found = program.run(&[device, bucket, place, unique])?;
             if found == Listing::Done as u32 {
                 let queued = std::iter::from_fn(|| self.maps.pins.take(&()));
                 pins.get_or_insert_default().extend(queued);
@@ -303,7 +327,10 @@ impl Witness {
     fn own_pins(&self, device: &Device) -> io::Result<baton_host::Map<Address, u64>> {
         let (mut counts, mut seen) = (baton_host::Map::default(), Set::default());
         for bucket in 0..1 << BUCKET_BITS {
-            for pin in self.list_bucket(Self::LIST_PINS, device, bucket, 0)?.unwrap_or_default() {
+            for pin in self
+                .list_bucket(&self.programs[Self::LIST_PINS], device, bucket, 0)?
+                .unwrap_or_default()
+            {
                 // A walk that goes astray can meet a request twice.
                 let is_new = seen.insert((pin.unique, pin.place));
                 *counts.entry(pin.page).or_default() += u64::from(is_new);
@@ -363,6 +390,8 @@ impl Witness {
                 // If the record has gone, what was seen may have been the page's next use.
                 if sight == Sight::Lost as u32 && self.write_off(page, orphan) {
                     findings.lost.insert(ino);
+                } else if sight == Sight::Untracked as u32 && self.write_off(page, orphan) {
+                    findings.untracked.insert(ino);
                 } else if sight == Sight::Pinned as u32 && own < orphan.pins {
                     findings.doubtful.insert(ino);
                 }
@@ -370,7 +399,9 @@ impl Witness {
         }
         for (ino, _) in losses.entries()? {
             losses.remove(&ino);
-            findings.lost.insert(Ino(ino));
+            let files =
+                if ino & UNTRACKED == 0 { &mut findings.lost } else { &mut findings.untracked };
+            files.insert(Ino(ino & !UNTRACKED));
         }
         findings.has_missed = counts.get(&(Count::Missed as u32)) != Some(0);
         if findings.has_missed {

@@ -9,7 +9,9 @@ mod exchanges;
 mod fence;
 mod file_leases;
 mod files;
+mod flusher;
 mod gate;
+mod held_pages;
 mod holders;
 mod holes;
 mod lapses;
@@ -88,6 +90,8 @@ pub struct Filesystem {
     refusals: create::Refusals,
     orphans: orphans::Orphans,
     cached_writes: cached_writes::CachedWrites,
+    flusher: flusher::Flusher,
+    held_pages: held_pages::HeldPages,
     pub barriers: Rc<Barriers>,
     pub births: births::Births,
     pub holders: Holders,
@@ -134,6 +138,8 @@ impl Filesystem {
             refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),
             cached_writes: cached_writes::CachedWrites::default(),
+            flusher: flusher::Flusher::default(),
+            held_pages: held_pages::HeldPages::default(),
             births,
             holders,
         })
@@ -201,6 +207,7 @@ impl Filesystem {
                 caches.tidy();
                 caches.guard_only(|ino| filesystem.is_read_under_lost_lock(ino));
                 filesystem.tend_witness().await;
+                filesystem.forget_held_pages();
                 filesystem.refusals.sweep(caches.host.now());
                 filesystem.turns.retain(|thread| filesystem.refusals.may_be_last_try(thread));
                 caches.prune(filesystem.client.files_max());
@@ -220,6 +227,7 @@ impl Filesystem {
         if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. } | Op::ReleaseDir { .. }) {
             self.caches.heard_from(&request);
         }
+        let (op, _retrieval) = self.admit_retrieval(&request, op);
         self.end_call_before(&request, &op);
         let locked = self.locked_by(&request, &op);
         if let Err(error) = self.within_fence(&request, op).await {

@@ -96,6 +96,7 @@ impl Server {
         }
         if self.filesystem.answer_taker(&request, &op)
             || self.filesystem.answer_lease_breaker(&request, &op)
+            || self.filesystem.answer_flusher(&request, &op)
             || self.is_read_only && self.filesystem.refuse_change(&request, &op)
         {
             return;

@@ -16,7 +16,7 @@ use rustix::fs::FallocateFlags;
 
 use crate::{
     Mapping, PATIENT,
-    common::{Cluster, is_linux_before, within},
+    common::{Cluster, SHARD_REQUESTS, is_linux_before, rise_of, within},
     crash, sent, signal, truncate, updater, word_at, writer,
 };
 
@@ -338,6 +338,52 @@ fn stores_show_in_another_nodes_mapping_once_munmap_has_returned() {
 #[test]
 fn stores_show_elsewhere_after_munmap_while_a_third_node_writes_the_file() {
     assert_eq!(count_old_loads(true), 0);
+}
+
+fn fill(mapping: &Mapping, byte: u8) {
+    (0..mapping.len).step_by(8).for_each(|at| mapping.store(at, u64::from_le_bytes([byte; 8])));
+}
+
+/// Another node's `stat` shows what has been committed, and does not hasten that.
+#[test]
+fn munmap_after_close_saves_stores_while_its_node_purges_another_file() {
+    let cluster = Cluster::up();
+    let path = |node, name| cluster.mount(node).join(name);
+    ["table", "busy"].into_iter().for_each(|name| fs::write(path(0, name), [0; 8192]).unwrap());
+    let (busy, rival) =
+        (Mapping::to_write(&updater(&path(0, "busy")), 8), writer(&path(1, "busy")));
+    let saved_at = || fs::metadata(path(2, "table")).unwrap().modified().unwrap();
+    let is_unsaved = |byte: &u8| {
+        // Its last `close` would start a commit.
+        let _other = writer(&path(0, "table"));
+        let (mapping, before) = (Mapping::to_write(&updater(&path(0, "table")), 8192), saved_at());
+        fill(&mapping, *byte);
+        drop(mapping);
+        saved_at() == before
+    };
+    let unsaved = thread::scope(|scope| {
+        let rounds = scope.spawn(|| (1..=200).filter(is_unsaved).count());
+        while !rounds.is_finished() {
+            busy.store(0, busy.load(0) + 1);
+            rival.write_all_at(&[0], 8).unwrap();
+        }
+        rounds.join().unwrap()
+    });
+    assert_eq!(unsaved, 0);
+}
+
+#[test]
+fn a_purge_of_a_mapping_that_has_outlived_its_descriptor_takes_no_commit_for_each_page() {
+    const PAGES: usize = 8192;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    File::create(path(0)).unwrap().set_len(PAGES as u64 * 4096).unwrap();
+    let rival = Mapping::to_write(&updater(&path(1)), PAGES * 4096);
+    let dirty = Mapping::to_write(&updater(&path(0)), PAGES * 4096);
+    fill(&dirty, 0xff);
+    let take = || assert_eq!(rival.load(PAGES * 4096 - 8), u64::MAX);
+    let requests = rise_of(&cluster, SHARD_REQUESTS, take);
+    assert!(requests < PAGES as u64 / 2, "{requests} requests");
 }
 
 /// The page is dirty at the `close`, and is stored into again while other nodes keep reading it.

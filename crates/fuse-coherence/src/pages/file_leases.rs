@@ -6,7 +6,6 @@
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
-    os::fd::AsFd,
     rc::Rc,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
@@ -84,16 +83,12 @@ impl Caches {
     /// As [`break_leases`].
     pub async fn break_leases(&self, ino: Ino) -> Result<bool, Errno> {
         let breakers = self.file_leases.breakers.clone();
-        let outcome = async {
-            let seen = self.door.peek(ino).await?;
-            let breaking = self.door.lend(move |_| {
-                lock(&breakers).insert(this_thread());
-                let outcome = break_leases(seen.file.as_fd());
-                lock(&breakers).remove(&this_thread());
-                outcome
-            });
-            breaking.await
-        };
+        let outcome = self.door.lend_file(ino, move |file| {
+            lock(&breakers).insert(this_thread());
+            let outcome = break_leases(file);
+            lock(&breakers).remove(&this_thread());
+            outcome
+        });
         match outcome.await {
             Some(Ok(is_held)) => Ok(is_held),
             // The machine has been set up to refuse it, so the writer would wait in vain for another try.

@@ -37,9 +37,6 @@ pub struct Twins {
     weight: usize,
     #[serde(skip)]
     is_shedding: bool,
-    /// How many purges of files with twins have begun, and how many have ended.
-    #[serde(skip)]
-    purges: (u64, u64),
     /// The kernel's sizes that calls are about to raise. See [`Crop`].
     #[serde(skip)]
     crops: Vec<(Ino, u64)>,
@@ -223,36 +220,10 @@ impl Drop for Crop {
     }
 }
 
-pub(crate) struct Disturbance(Rc<Caches>);
-
-impl Disturbance {
-    fn begin(caches: &Rc<Caches>) -> Self {
-        caches.twins.borrow_mut().purges.0 += 1;
-        Self(caches.clone())
-    }
-}
-
-impl Drop for Disturbance {
-    fn drop(&mut self) {
-        self.0.twins.borrow_mut().purges.1 += 1;
-    }
-}
-
 impl Caches {
     /// Whether programs could dirty more than this many bytes of pages without our hearing of it.
     pub fn may_dirty_over(&self, bytes: usize) -> bool {
         self.twins.borrow().files.values().map(BTreeMap::len).sum::<usize>() * page_len() > bytes
-    }
-
-    /// Stays the same until we next purge a file that has twins. `None` while we are at it.
-    pub fn calm_since(&self) -> Option<u64> {
-        let (begun, ended) = self.twins.borrow().purges;
-        (begun == ended).then_some(ended)
-    }
-
-    /// Keep it for as long as a thread of ours may be dropping pages of the file.
-    pub(crate) fn disturb(self: &Rc<Self>, ino: Ino) -> Option<Disturbance> {
-        self.needs_twins(ino).then(|| Disturbance::begin(self))
     }
 
     /// The size of the file's pages that may hold unsaved stores. We cannot tell which of them do.
@@ -397,12 +368,11 @@ impl Caches {
     }
 
     async fn shed_twins(self: Rc<Self>, runs: Vec<(Ino, Range<u64>)>) {
-        let (began, doomed, disturbance) = (self.tick(), runs.clone(), Disturbance::begin(&self));
+        let (began, doomed) = (self.tick(), runs.clone());
         let purge = self.page_threads.run(move |device| {
             doomed.iter().for_each(|(ino, it)| device.drop_pages(*ino, it.start, it.end - it.start))
         });
         purge.await;
-        drop(disturbance);
         for file in runs.chunk_by(|one, next| one.0 == next.0) {
             self.outwait_write_backs(file[0].0).await;
         }

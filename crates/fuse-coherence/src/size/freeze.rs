@@ -12,7 +12,6 @@ use std::{cell::Cell, ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, fs::Attr, timing::WINDOW};
-use futures::channel::oneshot;
 
 use crate::{Caches, Inode, Tick};
 
@@ -248,7 +247,7 @@ impl Caches {
                 (from < to).then(|| (from, if to == u64::MAX { 0 } else { to - from }))
             };
             let stretches = gaps(outside.collect()).into_iter().filter_map(clip).collect();
-            let mut purge = self.purge_stretches(ino, stretches);
+            let mut purge = pin!(self.purge_stretches(ino, stretches));
             while is(&|inode| inode.refreshes.held.iter().all(|(it, _)| spared.contains(it))) {
                 if self.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
                     return true;
@@ -376,20 +375,13 @@ impl Caches {
     }
 
     pub(crate) fn purge_stretches(
-        self: &Rc<Self>,
+        &self,
         ino: Ino,
         stretches: Vec<(u64, u64)>,
-    ) -> oneshot::Receiver<()> {
-        let ((sender, purged), disturbance) = (oneshot::channel(), self.disturb(ino));
-        let purge = self.bypass_threads.run(move |device| {
+    ) -> impl Future<Output = Option<()>> + 'static {
+        self.bypass_threads.run(move |device| {
             stretches.into_iter().for_each(|(offset, len)| device.drop_pages(ino, offset, len))
-        });
-        self.host.spawn(async move {
-            purge.await;
-            drop(disturbance);
-            let _ = sender.send(());
-        });
-        purged
+        })
     }
 
     fn with_refreshes<T>(&self, ino: Ino, action: impl FnOnce(&mut Refreshes) -> T) -> Option<T> {

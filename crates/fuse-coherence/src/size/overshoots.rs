@@ -165,7 +165,6 @@ impl Caches {
     /// afresh if the page has gone. If it locks the page first, it sends a read whose failure it does see.
     pub async fn give_way(self: &Rc<Self>, ino: Ino, pages: Range<u64>, unique: u64) {
         tracing::warn!(%ino, "a read may fail: the file is being truncated and written at once");
-        let _disturbance = self.disturb(ino);
         let job = self.bypass_threads.run(move |device| {
             // Or the reader that the reply wakes could take this CPU.
             set_policy(0, libc::SCHED_FIFO, 1);

@@ -248,6 +248,16 @@ impl Door {
         self.run(&self.peekers, move |held, _| Some(job(held.door.as_fd())))
     }
 
+    /// The same for one that needs a file's, which is for its path only.
+    pub async fn lend_file<T: Send + 'static>(
+        &self,
+        ino: Ino,
+        job: impl FnOnce(BorrowedFd) -> T + Send + 'static,
+    ) -> Option<T> {
+        let seen = self.peek(ino).await?;
+        self.lend(move |_| job(seen.file.as_fd())).await
+    }
+
     pub fn is_peek(name: &Name) -> bool {
         name.0.ends_with(PEEK.as_bytes())
     }

@@ -2,7 +2,7 @@
 
 use std::{io, mem::offset_of};
 
-use super::{Count, Excuse, Listing, Maps, Orphan, Pin, Sight};
+use super::{Count, Excuse, Listing, Maps, Orphan, Pin, Sight, UNTRACKED};
 use crate::{
     bpf::{
         Assembler, Btf, Field, Helper, Label, Program,
@@ -21,7 +21,7 @@ const BUCKET_MAX: i32 = 64;
 /// The low bits of a `mapping` that is no file's.
 const NO_FILES: i32 = 3;
 /// In place of a request's number, which is even: the orphan had no pin, and its file no mapping to store into.
-/// Most orphans are such. One is lost only if it is seen to be dirty, and not for having been lost sight of.
+/// Most orphans are such. One that is lost sight of is only reported as untracked.
 const NO_MAPPING: i32 = 1;
 
 const WORD: usize = 8;
@@ -136,7 +136,7 @@ impl Author<'_> {
     /// A page leaves the cache. If it is ours and somebody still has it, it is an orphan.
     pub fn on_drop(&self) -> io::Result<Program> {
         let (layout, maps, mut code) = (self.layout, self.maps, Assembler::default());
-        let [mapped, counted, record, missed, end] = code.labels();
+        let [mapped, counted, record, missed, untracked, end] = code.labels();
         let (page, inode, pins) = (R6, R7, R8);
         code.load(page, (R1, 0), WORD).store((Stack, KEY), page, WORD);
         code.fetch(R0, page, &[layout.references]);
@@ -175,8 +175,10 @@ impl Author<'_> {
         self.count(code.here(record), Count::Orphans, 1);
         code.put(&maps.orphans, KEY, VALUE).jump_if(R0, IsNot, 0, missed).exit(0);
         self.count(code.here(missed), Count::Orphans, -1);
-        code.load(R0, new!(Orphan, excused_by), WORD).jump_if(R0, Is, NO_MAPPING, end);
+        code.load(R0, new!(Orphan, excused_by), WORD).jump_if(R0, Is, NO_MAPPING, untracked);
         self.count(&mut code, Count::Missed, 1);
+        code.exit(0).here(untracked).load(R0, new!(Orphan, ino), WORD);
+        self.report_untracked(&mut code);
         code.here(end).exit(0);
         Program::tracing(code)
     }
@@ -184,12 +186,14 @@ impl Author<'_> {
     /// Any page is freed. If it is an orphan, its last user has left it dirty or clean.
     pub fn on_free(&self) -> io::Result<Program> {
         let (maps, mut code) = (self.maps, Assembler::default());
-        let [lost, forget, end] = code.labels();
+        let [lost, untracked, forget, end] = code.labels();
         let (page, orphan) = (R6, R7);
         code.load(page, (R1, 0), WORD);
         self.point_at_count(&mut code, Count::Orphans, end);
         code.load(R0, (R0, 0), WORD).jump_if(R0, Is, 0, end);
-        self.judge(&mut code, (page, orphan), [end, forget, lost]);
+        self.judge(&mut code, (page, orphan), [end, forget, untracked, lost]);
+        code.jump(forget).here(untracked).load(R0, at!(orphan, Orphan, ino), WORD);
+        self.report_untracked(&mut code);
         code.jump(forget);
         code.here(lost).load(R0, at!(orphan, Orphan, ino), WORD).store((Stack, VALUE), R0, WORD);
         code.put(&maps.losses, VALUE, VALUE).jump_if(R0, Is, 0, forget);
@@ -203,7 +207,7 @@ impl Author<'_> {
     /// Run with a page, it gives the [`Sight`] of that orphan.
     pub fn look(&self) -> io::Result<Program> {
         let mut code = Assembler::default();
-        let [harmless, lost] = code.labels();
+        let [harmless, untracked, lost] = code.labels();
         let (page, orphan) = (R6, R7);
         code.load(page, (R1, 0), WORD);
         // A page is dirtied before it is unpinned, so the pins are read first.
@@ -211,9 +215,10 @@ impl Author<'_> {
         if self.layout.counts_references {
             self.add_references(&mut code, R9, page, 0);
         }
-        self.judge(&mut code, (page, orphan), [harmless, harmless, lost]);
+        self.judge(&mut code, (page, orphan), [harmless, harmless, untracked, lost]);
         code.jump_if(R9, Is, 0, harmless).exit(Sight::Pinned as i32);
         code.here(harmless).exit(Sight::Harmless as i32);
+        code.here(untracked).exit(Sight::Untracked as i32);
         code.here(lost).exit(Sight::Lost as i32);
         Program::tracing(code)
     }
@@ -237,6 +242,17 @@ impl Author<'_> {
             code.load(R0, new!(Pin, mapping), WORD).jump_if(R0, Is, 0, wanted);
             code.fetch(R0, R9, &[self.layout.flags]);
             code.jump_if(R0, HasAnyOf, self.layout.is_filled, skip).here(wanted);
+        })
+    }
+
+    /// The same for each page of a write-back that is pinned, or has been until just now. From Linux 6.16
+    /// nothing else dirties a page during its write-back.
+    pub fn list_held(&self) -> io::Result<Program> {
+        self.for_each_page(self.layout.sends_pages, |code, skip| {
+            let [wanted] = code.labels();
+            self.count_pins(code, R0, R9);
+            code.jump_if(R0, IsNot, 0, wanted).fetch(R0, R9, &[self.layout.flags]);
+            code.and(R0, self.layout.is_dirty).jump_if(R0, Is, 0, skip).here(wanted);
         })
     }
 
@@ -301,7 +317,7 @@ impl Author<'_> {
         &self,
         code: &mut Assembler,
         (page, orphan): (Register, Register),
-        [no_orphan, excused, lost]: [Label; 3],
+        [no_orphan, excused, untracked, lost]: [Label; 4],
     ) {
         let [unexcused, unchanged] = code.labels();
         code.store((Stack, KEY), page, WORD).look_up(&self.maps.orphans, KEY);
@@ -313,18 +329,32 @@ impl Author<'_> {
         // unseen, and have another use by now.
         code.fetch(R0, page, &[self.layout.index]).load(R1, at!(orphan, Orphan, index), WORD);
         code.jump_if(R0, Is, R1, unchanged).load(R0, at!(orphan, Orphan, excused_by), WORD);
-        code.jump_if(R0, Is, NO_MAPPING, excused).jump(lost);
+        code.jump_if(R0, Is, NO_MAPPING, untracked).jump(lost);
         code.here(unchanged).fetch(R0, page, &[self.layout.flags]);
         code.jump_if(R0, HasAnyOf, self.layout.is_dirty, lost);
     }
 
+    /// `R0` has the file's number.
+    fn report_untracked(&self, code: &mut Assembler) {
+        let [reported] = code.labels();
+        code.set(R1, 1).shift_left(R1, UNTRACKED.ilog2()).add(R0, R1).store(
+            (Stack, VALUE),
+            R0,
+            WORD,
+        );
+        code.put(&self.maps.losses, VALUE, VALUE).jump_if(R0, Is, 0, reported);
+        self.count(code, Count::Missed, 1);
+        code.here(reported);
+    }
+
     fn count_pins(&self, code: &mut Assembler, to: Register, page: Register) {
-        code.fetch(to, page, &[self.layout.references]).shift_right(to, PIN_SHIFT);
+        let [small, counted] = code.labels();
         if let Some(large_pins) = self.layout.large_pins {
-            let [counted] = code.labels();
             code.fetch(R0, page, &[self.layout.flags]).and(R0, self.layout.is_large);
-            code.jump_if(R0, Is, 0, counted).fetch(to, page, &[large_pins]).here(counted);
+            code.jump_if(R0, Is, 0, small).fetch(to, page, &[large_pins]).jump(counted);
         }
+        code.here(small).fetch(to, page, &[self.layout.references]).shift_right(to, PIN_SHIFT);
+        code.here(counted);
     }
 
     /// Takes each plain reference for a pin, but for `known` ones. A page that is on no LRU list has one

@@ -212,6 +212,7 @@ mod tests {
             OPEN,
             CREATE,
             WRITE,
+            NOTIFY_REPLY,
             FALLOCATE,
             SETXATTR,
             REMOVEXATTR,

@@ -71,6 +71,14 @@ impl Filesystem {
         {
             return false;
         }
+        if !self.answer_own_permission_check(request, op) {
+            self.caches.device.fail(request.unique, Errno(REFUSAL.raw_os_error()));
+        }
+        true
+    }
+
+    /// Serves what the kernel asks before an `open` by a thread of ours, and leaves no trace there.
+    pub(super) fn answer_own_permission_check(&self, request: &Request, op: &Op) -> bool {
         let (device, ino) = (&self.caches.device, self.caches.ino_of(request.node));
         match (op, self.caches.with_inode(ino, |inode| *inode.told())) {
             (Op::GetAttr(_), Some(attr)) => {
@@ -81,7 +89,7 @@ impl Filesystem {
             }
             // This is for the access control list. Root overrides the error, and the kernel does not cache it.
             (Op::GetXattr { .. }, _) => device.fail(request.unique, Errno(libc::EACCES)),
-            _ => device.fail(request.unique, Errno(REFUSAL.raw_os_error())),
+            _ => return false,
         }
         true
     }

@@ -36,6 +36,8 @@ impl Filesystem {
         data: Bytes,
     ) -> Result {
         let ino = request.ino;
+        self.caches.with_inode(ino, |inode| inode.was_written_back = true);
+        self.note_held_pages(request, args);
         self.await_cached_write(ino, args).await;
         let Some(mut twins) = self.caches.writing_pages(ino, (args.offset, &data), true) else {
             tracing::warn!(%ino, "EIO: a crash has lost track of what was stored into a mapped page");
@@ -55,13 +57,11 @@ impl Filesystem {
         self.answer(request, &abi::SizeOut { size: args.size, padding: 0 })
     }
 
-    /// Has other nodes' mappings show the stores that have been written back. A whole refresh could be
-    /// waiting for this very write-back, and is not needed: stores change no size.
+    /// Saves the stores that have been written back, and has other nodes' mappings show them. A whole refresh
+    /// could be waiting for this very write-back, and is not needed: stores change no size.
     async fn publish(&self, ino: Ino) {
-        // A purge sends its pages one by one, and a commit for each would take minutes.
-        let calm = self.caches.calm_since();
-        let is_purging = || calm.is_none() || self.caches.calm_since() != calm;
-        race(self.until(is_purging), self.client.commit_writes(ino)).await;
+        self.hasten_purge(ino);
+        self.client.commit_writes(ino).await;
         if let Err(cause) = self.client.purge_others(ino).await {
             tracing::warn!(%ino, %cause, "other nodes' mappings may be late to show some stores");
         }

@@ -61,11 +61,14 @@ impl Filesystem {
         let mut watch = self.caches.watch.borrow_mut();
         let shelf = watch.kept(KEPT_AS).map(|it| it.try_clone_to_owned()).transpose()?;
         // The shelf is bare only after a crash, which has failed the files' writers anyway.
-        let witness = shelf.and_then(|it| Witness::inherit(it).ok()).map(Ok).unwrap_or_else(|| {
-            let witness = Witness::load(watch.connection())?;
-            watch.keep(KEPT_AS, Some(witness.as_fd().try_clone_to_owned()?));
-            Ok(witness)
-        });
+        let witness = shelf
+            .and_then(|it| Witness::inherit(it, watch.connection()).ok())
+            .map(Ok)
+            .unwrap_or_else(|| {
+                let witness = Witness::load(watch.connection())?;
+                watch.keep(KEPT_AS, Some(witness.as_fd().try_clone_to_owned()?));
+                Ok(witness)
+            });
         let witness = witness.and_then(|witness| {
             if !self.caches.features.waits_for_write_backs()
                 && let Some(write_backs) = WriteBacks::load()?
@@ -124,6 +127,12 @@ impl Filesystem {
         self.with_witness(|it| it.unseen_pages_of(&self.caches.device, request.unique)).ok()
     }
 
+    /// For a write-back. `None` if the witness cannot say, so that any page may be held.
+    pub(super) fn held_pages_of(&self, request: &Request) -> Option<Vec<u64>> {
+        let Some(witness) = self.attached_witness() else { return Some(Vec::new()) };
+        witness.held_pages_of(&self.caches.device, request.unique).ok()
+    }
+
     /// Makes a read past the page cache, unless its bytes would vanish. A refusal is `EINTR`: nothing
     /// has been read, and the same call will work. Gives the bytes, and whether they may be going into
     /// a mapping. If so, await nothing between this and the reply.
@@ -156,11 +165,12 @@ impl Filesystem {
         Ok((parts?, !pins.is_empty()))
     }
 
-    /// Records the loss of whatever any read that has ended by now has put into orphans of this file.
+    /// Whatever any read that has ended by now has put into this file's pages is written back, or recorded as lost.
     pub(super) async fn settle_orphans(&self, ino: Ino) {
         if !self.caches.needs_twins(ino) {
             return;
         }
+        self.save_held_pages(ino).await;
         let give_up = self.host().now() + PIN_PATIENCE;
         let mut looks = 0_u32;
         while Box::pin(self.record_orphans()).await.doubtful.contains(&ino) {
@@ -231,6 +241,10 @@ impl Filesystem {
             tracing::warn!("too many pages in use have been purged to tell which have lost bytes");
             findings.lost.extend(self.mapped_files());
         }
+        // Taking a buffer dirties it, and the end of its mapping has it written back.
+        let was_mapped =
+            |ino: &Ino| self.caches.with_inode(*ino, |it| it.was_written_back) == Some(true);
+        findings.lost.extend(findings.untracked.iter().copied().filter(was_mapped));
         for ino in &findings.lost {
             tracing::warn!(%ino, "direct I/O has filled a page of a mapping after its purge");
         }

@@ -148,6 +148,25 @@ fn a_foreign_read_into_a_mapping_outlasts_a_call_that_saves_stores_or_is_reporte
     });
 }
 
+/// Before Linux 6.16 the daemon cannot see which pages of a write-back are pinned.
+#[test]
+fn msync_and_close_save_a_foreign_read_whose_page_has_yet_to_be_dirtied() {
+    let cluster = Cluster::up();
+    let toy = Toy::mount(cluster.dir());
+    let saves: [Event; _] =
+        [("msync", |it| it.mapping.sync().unwrap()), ("close", |it| drop(it.file.try_clone()))];
+    for (name, save) in saves {
+        let (target, mut is_saved) = (Target::new(&cluster, name, SIZE), false);
+        // The second finds the page clean already.
+        let clean = || (0..2).for_each(|_| save(&target));
+        toy.read_in_stages(target.mapping.address, clean, || {
+            save(&target);
+            is_saved = target.has_mark();
+        });
+        assert!(is_saved && target.mapping.sync().is_ok(), "{name}");
+    }
+}
+
 /// A node that is reloaded hands over the shards that it leads (K25).
 #[test]
 fn a_foreign_read_into_a_mapping_outlasts_changes_of_leader() {
@@ -254,10 +273,9 @@ fn a_purged_page_of_an_unmapped_file_that_a_pipe_holds_is_no_loss() {
     file.sync_all().unwrap();
 }
 
-#[test]
-fn no_number_of_purged_pages_of_an_unmapped_file_is_a_loss() {
+/// Purges more pages of an unmapped file than the witness has room for. Gives that, and the pipes that hold them.
+fn crowd_witness(cluster: &Cluster) -> (File, Vec<io::PipeReader>) {
     const PIPE: usize = 1 << 20;
-    let cluster = Cluster::up();
     let (path, size) = (|node| cluster.mount(node).join("plate"), RECORDS * PAGE + PIPE);
     File::create(path(1)).unwrap().set_len(size as u64).unwrap();
     let file = updater(&path(1));
@@ -268,9 +286,30 @@ fn no_number_of_purged_pages_of_an_unmapped_file_is_a_loss() {
         assert_eq!(sendfile(&pipe, &file, None, PIPE), Ok(PIPE));
         unread
     };
-    let _unread = Vec::from_iter((0..size / PIPE).map(fill_pipe));
+    let unread = Vec::from_iter((0..size / PIPE).map(fill_pipe));
     purge(&appender(&path(1)));
+    (file, unread)
+}
+
+#[test]
+fn no_number_of_purged_pages_of_an_unmapped_file_is_a_loss() {
+    let cluster = Cluster::up();
+    let (file, _unread) = crowd_witness(&cluster);
     file.sync_all().unwrap();
+}
+
+/// Before Linux 6.10 that read holds its page as a pipe does.
+#[test]
+fn a_lost_foreign_read_is_reported_though_its_mapping_has_gone_and_the_witness_has_no_room() {
+    let cluster = Cluster::up();
+    let (toy, target) = (Toy::mount(cluster.dir()), Target::new(&cluster, "target", SIZE));
+    let (other, purger) = (updater(&target.here), appender(&target.here));
+    let read = toy.read_to(target.mapping.address);
+    drop((target.mapping, target.file, target.direct));
+    let _crowd = crowd_witness(&cluster);
+    purge(&purger);
+    read.finish();
+    assert_eio(other.sync_all());
 }
 
 #[test]

@@ -6,12 +6,18 @@ use std::{
     io::{Read, Write},
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
+    ptr::null_mut,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use rustix::{
+    mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap},
+    mount::{MountFlags, UnmountFlags, mount, unmount},
+};
+
+use super::PAGE;
 
 /// What each read gets.
 pub const MARK: [u8; 8] = *b"arrived!";
@@ -63,6 +69,43 @@ impl Toy {
             let count = unsafe { libc::pread(file.as_raw_fd(), address as _, MARK.len(), 0) };
             assert_eq!(count, MARK.len() as isize);
         })
+    }
+
+    /// Reads the [`MARK`] and a zero to this address. It calls `when_pinned` first, and `when_filled` once the
+    /// mark is there but the page has yet to be dirtied. A disk's read returns in that state.
+    pub fn read_in_stages(
+        &self,
+        address: usize,
+        when_pinned: impl FnOnce(),
+        when_filled: impl FnOnce(),
+    ) {
+        let read = self.hold(Vec::new(), move |file| {
+            // SAFETY: only the kernel uses the address, and it checks it.
+            unsafe { libc::pread(file.as_raw_fd(), address as _, MARK.len() + 1, 0) };
+        });
+        when_pinned();
+        // The reply's last byte comes from a page of this file system, whose read is held in its turn.
+        let (device, unique) = (self.device.clone(), read.unique);
+        let answering = self.hold(vec![0; PAGE], move |file| {
+            let start =
+                [&words(&[17 + MARK.len() as u32, 0]), &unique.to_le_bytes()[..], &MARK].concat();
+            // SAFETY: the kernel picks the address, and only the kernel uses it.
+            unsafe {
+                let page =
+                    mmap(null_mut(), PAGE, ProtFlags::READ, MapFlags::PRIVATE, file, 0).unwrap();
+                madvise(page, PAGE, Advice::Random).unwrap();
+                let parts = [(start.as_ptr() as _, start.len()), (page, 1)];
+                let parts = parts.map(|(iov_base, iov_len)| libc::iovec { iov_base, iov_len });
+                assert_eq!(
+                    libc::writev(device.as_raw_fd(), parts.as_ptr(), 2),
+                    start.len() as isize + 1
+                );
+                munmap(page, PAGE).unwrap();
+            }
+        });
+        when_filled();
+        answering.finish();
+        read.caller.join().unwrap();
     }
 
     /// Starts writing these bytes out.

@@ -1,0 +1,145 @@
+//! Pages that were written back while direct I/O held them, and so are clean as it fills them.
+//!
+//! A disk's read leaves it to a worker to dirty those again, after its call has returned. An `msync` or `close`
+//! at that moment finds nothing to write back. So we *retrieve* them from the kernel, and serve that as a write-back.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    time::Duration,
+};
+
+use baton_fuse_proto::{
+    abi::IoIn,
+    request::{Op, Request},
+};
+use baton_host::{Map, Signal};
+use baton_wire::{Errno, Ino, timing::PATIENCE};
+use futures::{StreamExt, TryStreamExt, stream};
+use rustix::param::page_size;
+
+use super::{Filesystem, Result, programs::Use};
+
+/// The kernel's own requests never get numbers this high. Odd ones are for interrupts.
+const FIRST_UNIQUE: u64 = 1 << 62;
+const RETRIEVALS_MAX: usize = 64;
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub(super) struct HeldPages {
+    /// Their offsets. Each stays until it is next written back, or purged.
+    files: RefCell<Map<Ino, BTreeSet<u64>>>,
+    /// By their unique numbers.
+    retrievals: RefCell<Map<u64, Stage>>,
+    issued: Cell<u64>,
+    changed: Signal,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Asked,
+    /// It has met a truncation, and must be made again.
+    Spoilt,
+    /// It has been written back, or recorded as lost.
+    Served,
+}
+
+/// Keep it until the request has been served.
+pub(super) struct Retrieval<'a>(&'a HeldPages, u64, Stage);
+
+impl Drop for Retrieval<'_> {
+    fn drop(&mut self) {
+        self.0.retrievals.borrow_mut().entry(self.1).and_modify(|stage| *stage = self.2);
+        self.0.changed.notify();
+    }
+}
+
+impl Filesystem {
+    /// Call it with each write-back.
+    pub(super) fn note_held_pages(&self, request: &Request, args: &IoIn) {
+        if request.unique & FIRST_UNIQUE != 0 || !self.caches.features.waits_for_write_backs() {
+            return;
+        }
+        let (bytes, held) =
+            (args.offset..args.offset + u64::from(args.size), self.held_pages_of(request));
+        let mut files = self.held_pages.files.borrow_mut();
+        let pages = files.entry(request.ino).or_default();
+        pages.extract_if(bytes.clone(), |_| true).for_each(drop);
+        match held {
+            Some(places) => {
+                pages.extend(places.iter().map(|it| args.offset + it * page_size() as u64))
+            }
+            None => pages.extend(bytes.step_by(page_size())),
+        }
+    }
+
+    /// Call it regularly.
+    pub(super) fn forget_held_pages(&self) {
+        self.held_pages.files.borrow_mut().retain(|ino, pages| {
+            pages.retain(|&offset| self.caches.may_have_stores(*ino, offset..offset + 1));
+            !pages.is_empty()
+        });
+    }
+
+    /// Call it once the kernel has written the file's dirty pages back.
+    pub(super) async fn save_held_pages(&self, ino: Ino) {
+        let Some(pages) = self.held_pages.files.borrow().get(&ino).cloned() else { return };
+        let saves = stream::iter(pages).map(|offset| self.save_held_page(ino, offset));
+        if let Err(cause) =
+            Box::pin(saves.buffer_unordered(RETRIEVALS_MAX).try_collect::<()>()).await
+        {
+            Box::pin(self.lose_stores(ino, cause)).await;
+        }
+    }
+
+    async fn save_held_page(&self, ino: Ino, offset: u64) -> Result {
+        let HeldPages { retrievals, issued, changed, .. } = &self.held_pages;
+        let give_up = self.host().now() + PATIENCE;
+        // One that has been purged is the witness's business.
+        while self.caches.may_have_stores(ino, offset..offset + 1) {
+            let unique = FIRST_UNIQUE + 2 * issued.replace(issued.get() + 1);
+            if let Err(error) = self.caches.device.retrieve_page(unique, ino, offset) {
+                tracing::warn!(%ino, %error, "EIO: cannot fetch a page that direct I/O may have filled");
+                return Err(Errno::IO);
+            }
+            retrievals.borrow_mut().insert(unique, Stage::Asked);
+            changed.until(|| retrievals.borrow().get(&unique) != Some(&Stage::Asked)).await;
+            if retrievals.borrow_mut().remove(&unique) == Some(Stage::Served) {
+                break;
+            }
+            if self.host().now() > give_up {
+                tracing::warn!(%ino, "EIO: truncations keep us from a page that direct I/O may have filled");
+                return Err(Errno::IO);
+            }
+            self.host().sleep(LOOK_EVERY).await;
+            self.caches.await_caller(ino).await;
+        }
+        Ok(())
+    }
+
+    /// Gives a retrieved page a handle to be written through. Any other request is left as it is.
+    pub(super) fn admit_retrieval(&self, request: &Request, op: Op) -> (Op, Option<Retrieval<'_>>) {
+        let (io, data) = match op {
+            Op::Write(io, data) if request.unique & FIRST_UNIQUE != 0 => (io, data),
+            op => return (op, None),
+        };
+        let (ino, ends) =
+            (request.ino, |stage| Some(Retrieval(&self.held_pages, request.unique, stage)));
+        // A truncation clears bytes in place, which would pass for stores. The kernel holds its own write-backs back.
+        let late = self.caches.with_inode(ino, |inode| inode.late()).flatten();
+        if self.caches.is_frozen(ino) || late.is_some_and(|it| it.is_truncation()) {
+            return (Op::Nothing, ends(Stage::Spoilt));
+        }
+        match self.storer_of(ino).filter(|_| !data.is_empty()) {
+            Some(handle) => (Op::Write(IoIn { handle, ..io }, data), ends(Stage::Served)),
+            None => (Op::Nothing, ends(Stage::Served)),
+        }
+    }
+
+    /// The newest, which is the least likely to have failed.
+    fn storer_of(&self, ino: Ino) -> Option<u64> {
+        let may_store =
+            |it: &u64| self.files.borrow().get(it).is_some_and(|it| it.flags().may_store());
+        self.uses.handles(ino, Use::Write).into_iter().filter(may_store).max()
+    }
+}
