@@ -25,6 +25,9 @@ A shard's own figures can now only let a write or a new name in. Whatever they w
 
 Each report lists the shard's reservations. So a dead leader's, or a stray copy's, end with the next report, and none needs a timer.
 
+Reservations are not logged. At first a new leader of the council ignored its predecessor's, and a deposed one could still give room. One seed of 175 overshot.
+Now a leader confirms that it leads before each answer, and a new one polls all shards twice: first until the old reservations have ended, and then for what they took.
+
 ## Options
 
 | Option | Why not |
@@ -37,7 +40,6 @@ None of them was built.
 
 ## What is left
 
-- Reservations are not logged, so a new leader of the council misses the changes that are under way at that moment.
 - Stores into a mapping, and a directory that is moved in, still pass a quota, as the manual says.
 - Below format level 8 the old judgement stays, since the council may be of an older release.
 

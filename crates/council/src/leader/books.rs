@@ -18,6 +18,9 @@ pub struct Books {
     /// Those among them that have not been told.
     pub to_nudge: Vec<(ShardId, Poll)>,
     reservations: BTreeMap<(ShardId, Ticket), Reservation>,
+    /// The last is the next that all shards must answer before any room is given. Their answers to a first
+    /// poll show that earlier leaders' reservations have ended, and those to a second what they took.
+    roll_calls: Vec<Option<Poll>>,
 }
 
 #[derive(Default)]
@@ -45,7 +48,15 @@ impl Books {
     pub fn new(term: u64) -> Self {
         let (reports, sum, unanswered, to_nudge, reservations) = Default::default();
         let last_poll = Poll { term, number: 0 };
-        Self { reports, sum, last_poll, unanswered, to_nudge, reservations }
+        Self {
+            reports,
+            sum,
+            last_poll,
+            unanswered,
+            to_nudge,
+            reservations,
+            roll_calls: vec![None; 2],
+        }
     }
 
     pub fn enter(&mut self, map: &ClusterMap, report: ShareAccounts) {
@@ -108,9 +119,7 @@ impl Books {
         let Stage::Asked(poll) = self.reservations.entry(key).or_insert(asked).stage else {
             return Some(Vec::new());
         };
-        if self.reports.len() < map.shards.len() {
-            let unheard = map.shards.keys().filter(|it| !self.reports.contains_key(it));
-            self.ask(unheard.copied().collect(), poll);
+        if !self.call_roll(map) {
             return None;
         }
         let used = self.sum.totals();
@@ -129,6 +138,21 @@ impl Books {
         // If only reservations are in the way, their changes may yet fail.
         let lacking = growths.iter().filter(|it| !self.exceeded(map, it, &used).is_empty());
         Some(Vec::from_iter(lacking.map(|it| it.to))).filter(|it| !it.is_empty())
+    }
+
+    /// True once that is done.
+    fn call_roll(&mut self, map: &ClusterMap) -> bool {
+        while let Some(begun) = self.roll_calls.pop() {
+            let poll = begun.unwrap_or_else(|| self.next_poll());
+            let is_late = |it: &ShardId| self.reports.get(it).is_none_or(|it| it.answered < poll);
+            let late = Vec::from_iter(map.shards.keys().copied().filter(is_late));
+            if !late.is_empty() {
+                self.roll_calls.push(Some(poll));
+                self.ask(late, poll);
+                return false;
+            }
+        }
+        true
     }
 
     fn with_reservations(

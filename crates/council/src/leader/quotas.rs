@@ -70,8 +70,7 @@ impl Leader {
             self.send_polls();
             match lacking {
                 None => self.host().sleep(pause).await,
-                Some(lacking) if lacking.is_empty() => return Ok(lacking),
-                // A later leader may have raised the quota.
+                // A later leader may have raised the quota, or given the room away.
                 Some(lacking) => return self.confirm().await.map(|()| lacking),
             }
         }

@@ -14,7 +14,7 @@ use baton_wire::{
     map::Quota,
     quota::{
         self, Accounts, Amount, AuditAccounts, Audited, GetAccounts, Poll, ShareAccounts, Shared,
-        Statement, UnderWay, add_to,
+        Statement, Ticket, UnderWay, add_to,
     },
     shard::Refusal,
 };
@@ -43,6 +43,8 @@ pub struct Quotas {
     poll: Cell<Poll>,
     answered: Cell<Poll>,
     pub under_way: RefCell<UnderWay>,
+    /// Those that the council has ruled on, each with the latest of its terms that was known then.
+    pub granted: RefCell<BTreeMap<Ticket, u64>>,
     pub transfers: Flights<(Ino, Link), Option<ProjectId>>,
 }
 
@@ -50,6 +52,10 @@ impl Quotas {
     pub fn report_soon(&self) {
         self.is_report_due.set(true);
         self.recharged.notify();
+    }
+
+    pub fn council_term(&self) -> u64 {
+        self.poll.get().term
     }
 
     pub fn has_heard(&self) -> bool {
@@ -106,7 +112,9 @@ impl Leader {
     /// wait for its participants.
     async fn answer_poll(&self) {
         let poll = self.quotas.poll.get();
-        if poll <= self.quotas.answered.get() || self.confirm().await.is_err() {
+        // A new leader of the council knows nothing of the room that the last one gave.
+        let holds_old_room = self.quotas.granted.borrow().values().any(|term| *term < poll.term);
+        if poll <= self.quotas.answered.get() || holds_old_room || self.confirm().await.is_err() {
             return;
         }
         for (txn, _) in self.records().intents() {

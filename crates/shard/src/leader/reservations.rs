@@ -30,6 +30,7 @@ struct Reservation(Rc<Leader>, Ticket);
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.0.quotas.under_way.borrow_mut().tickets.remove(&self.1);
+        self.0.quotas.granted.borrow_mut().remove(&self.1);
         self.0.quotas.report_soon();
     }
 }
@@ -45,7 +46,18 @@ impl Leader {
         };
         let _reservation = Some(Reservation(self.clone(), ticket));
         let ask = Reserve { report: self.own_report()?, ticket, growths };
-        let lacking = self.host().timeout(PATIENCE, self.map.council().call(&ask)).await;
+        let asking = async {
+            loop {
+                let term = self.quotas.council_term();
+                let lacking = self.map.council().call(&ask).await;
+                // Otherwise the next leader may have been told that we hold no room.
+                if term == self.quotas.council_term() {
+                    self.quotas.granted.borrow_mut().insert(ticket, term);
+                    return lacking;
+                }
+            }
+        };
+        let lacking = self.host().timeout(PATIENCE, asking).await;
         Ok(Ruling { lacking: lacking.map_err(|_| Refusal::Unavailable)?, _reservation })
     }
 }
