@@ -28,6 +28,8 @@ Each report lists the shard's reservations. So a dead leader's, or a stray copy'
 Reservations are not logged. At first a new leader of the council ignored its predecessor's, and a deposed one could still give room. One seed of 175 overshot.
 Now a leader confirms that it leads before each answer, and a new one polls all shards twice: first until the old reservations have ended, and then for what they took.
 
+One more seed of about 900 overshot. A rename was not judged at all if its name had yet to arrive from an earlier one. It now starts again if its name comes to mean another file.
+
 ## Options
 
 | Option | Why not |

@@ -45,8 +45,8 @@ impl Leader {
                 self.growth_of_file(*ino, |inode| self.bytes_added(inode, extents))
             }
             Change::Append { ino, data, .. } => self.growth_of_file(*ino, |_| data.size()),
-            Change::Rename { dir, name, to_dir, to_name, mode, .. } if dir != to_dir => {
-                let Some(moved) = self.records().entry(*dir, name) else {
+            Change::Rename { dir, to_dir, to_name, mode, .. } => {
+                let Some(moved) = self.moved_by(&order.change) else {
                     return Ok(Ruling::default());
                 };
                 let target = self.look(*to_dir, Some(to_name)).await?;
@@ -72,6 +72,16 @@ impl Leader {
             *write &= !self.is_near_quota(*dir);
         }
         Ok(ruling)
+    }
+
+    /// What the change would take to another directory.
+    pub(super) fn moved_by(&self, change: &Change) -> Option<Entry> {
+        match change {
+            Change::Rename { dir, name, to_dir, .. } if dir != to_dir => {
+                self.records().entry(*dir, name)
+            }
+            _ => None,
+        }
     }
 
     pub(super) async fn judge_graft(self: &Rc<Self>, graft: &Graft) -> Result<Ruling, Refusal> {

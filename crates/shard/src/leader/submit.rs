@@ -48,9 +48,10 @@ impl Leader {
 
     async fn carry_out(self: Rc<Self>, submit: Submit) -> Result<Receipt, Refusal> {
         let mut order = self.order_for(submit);
-        let _holds_room = match self.has_quotas() {
-            true => Some(Box::pin(self.judge_by_quotas(&mut order)).await?),
-            false => None,
+        let judged = self.has_quotas().then(|| self.moved_by(&order.change));
+        let _holds_room = match judged {
+            Some(_) => Some(Box::pin(self.judge_by_quotas(&mut order)).await?),
+            None => None,
         };
         let sender = Sender::keeping_all(order.session);
         let deadline = self.host().now() + PATIENCE;
@@ -65,6 +66,10 @@ impl Leader {
             }
             // The sender's retry starts again, so this only ends work that nobody waits for.
             if self.map.is_cut_off() || self.host().now() > deadline {
+                return Err(Refusal::Unavailable);
+            }
+            // The retry is judged by the file that has the name now.
+            if judged.is_some_and(|moved| moved != self.moved_by(&order.change)) {
                 return Err(Refusal::Unavailable);
             }
             if let Some(ino) = file.filter(|_| changing.is_none()) {

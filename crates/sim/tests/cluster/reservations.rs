@@ -6,11 +6,12 @@ use baton_sim::{Mount, name};
 use baton_snapshot::NotRestored;
 use baton_wire::{Call, Errno, Ino, NodeId, fs::RenameMode, quota::ShareAccounts};
 use baton_world::Verdict;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 
 use crate::{
     quotas::BIG,
     script::{MILLI, ROOT, SECOND, Stage, big, play, play_once},
+    snapshots::FINISH_AND_RESOLVE,
 };
 
 impl Stage {
@@ -161,4 +162,25 @@ fn amid_faults_a_quota_bounds_its_tree_and_refuses_nothing_that_fits() {
             stage.check_counts().await;
         });
     }
+}
+
+#[test]
+fn a_file_is_judged_even_if_its_last_move_has_yet_to_reach_its_directory() {
+    play(async |stage| {
+        let (top, via) = (stage.mkdir(ROOT, "top").await, stage.mkdir_elsewhere(ROOT, "via").await);
+        stage.save(ROOT, "f").await.unwrap();
+        stage.limit(top, Some(BIG - 1), None).await;
+        stage.intercept(Verdict::Drop, |it| FINISH_AND_RESOLVE.contains(&it.method()));
+        let moving = async {
+            stage.world.sleep(SECOND / 2).await;
+            let file = name("f");
+            stage.a.rename((via, &file), (top, &file), RenameMode::Replace).await.map(drop)
+        };
+        let releasing = async {
+            stage.world.sleep(SECOND).await;
+            stage.release();
+        };
+        let outcomes = join3(stage.shift(ROOT, "f", via), moving, releasing).await;
+        assert_eq!(outcomes, (Ok(()), Err(Errno::DQUOT), ()));
+    });
 }
