@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_usage::{Directory, Sums};
+use baton_usage::{Detail, Directory, Sums};
 use baton_wire::{fs::Name, printable, quota::Amount};
 use indicatif::{HumanBytes, HumanCount};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ use crate::{
     paths, typed,
     viewer::Viewer,
 };
+
+/// The node keeps this many names at most for a user's command.
+const SHOWN_MAX: usize = 100_000;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -52,19 +55,12 @@ pub struct Subtree {
     depth: usize,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Totals {
-    /// Each path goes on from the top, with a slash before each name.
-    directories: Vec<(String, Amount)>,
-    owners: BTreeMap<u32, Amount>,
-    closed: usize,
-}
-
 impl Enquiry for Subtree {
     const NAME: &str = "du";
-    type Answer = Totals;
+    /// The command makes the paths, whose total length can grow with the square of the depth.
+    type Answer = Sums;
 
-    async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Totals> {
+    async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Sums> {
         let (accountant, map) = (admin.accountant(), admin.map().await?);
         let top = accountant.find_directory(&self.way).await?;
         let is_visible = *viewer == Viewer::Operator
@@ -76,10 +72,11 @@ impl Enquiry for Subtree {
             let verdict = viewer.may_list(admin, &map, dir).await;
             verdict.map_err(|error| failure.set(Some(error))) == Ok(true)
         };
-        let Sums { directories, owners } = accountant.add_up(top, may_list).await?;
+        let count_max = if *viewer == Viewer::Operator { usize::MAX } else { SHOWN_MAX };
+        let detail = Detail { depth: self.depth, count_max };
+        let sums = accountant.add_up(top, detail, may_list).await?;
         failure.take().map_or(Ok(()), Err)?;
-        let closed = directories.iter().filter(|it| it.is_closed).count();
-        Ok(Totals { directories: shown(&directories, self.depth), owners, closed })
+        Ok(sums)
     }
 }
 
@@ -91,7 +88,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 fn report(args: &Args) -> Result<String> {
     let subtree = Subtree { way: paths::way_to_directory(&args.path)?, depth: args.depth };
-    let Totals { mut directories, owners, closed } = enquiry::ask(&args.target, &subtree)?;
+    let Sums { directories, owners, closed } = enquiry::ask(&args.target, &subtree)?;
+    let mut directories = with_paths(&directories);
     let (names, mut owners) = (user_names(&owners), Vec::from_iter(owners));
     let top = printable(args.path.as_os_str().as_bytes()).to_string();
     for (path, _) in &mut directories {
@@ -121,19 +119,16 @@ fn report(args: &Args) -> Result<String> {
     Ok(parts.join("\n\n"))
 }
 
-/// The paths and totals of those that are not too deep.
-fn shown(directories: &[Directory], depth_max: usize) -> Vec<(String, Amount)> {
-    let mut shown = BTreeMap::<usize, (String, usize)>::new();
-    for (at, directory) in directories.iter().enumerate() {
-        let found = match &directory.place {
-            None => Some((String::new(), 0)),
-            Some((parent, name)) => shown
-                .get(parent)
-                .map(|(path, depth)| (format!("{path}/{}", printable(&name.0)), depth + 1)),
-        };
-        shown.extend(found.filter(|(_, depth)| *depth <= depth_max).map(|it| (at, it)));
+/// Each path goes on from the top, with a slash before each name.
+fn with_paths(directories: &[Directory]) -> Vec<(String, Amount)> {
+    let mut named = Vec::<(String, Amount)>::new();
+    for Directory { place, total } in directories {
+        let path = place
+            .as_ref()
+            .map(|(parent, name)| format!("{}/{}", named[*parent].0, printable(&name.0)));
+        named.push((path.unwrap_or_default(), *total));
     }
-    shown.into_iter().map(|(at, (path, _))| (path, directories[at].total)).collect()
+    named
 }
 
 fn table(title: &str, rows: impl IntoIterator<Item = (String, Amount)>) -> String {

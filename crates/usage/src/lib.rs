@@ -16,7 +16,7 @@ use baton_wire::{
     timing::PATIENCE,
 };
 pub use quotas::{Listing, Standing};
-pub use sums::{Directory, Sums};
+pub use sums::{Detail, Directory, Sums};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -30,6 +30,10 @@ pub enum Error {
     NoQuota,
     #[error("the tree has no such directory")]
     NoDirectory,
+    #[error(
+        "that would show over {0} directories; give a smaller --depth, or a directory further down"
+    )]
+    TooManyDirectories(usize),
 }
 
 pub struct Accountant {

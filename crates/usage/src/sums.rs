@@ -10,6 +10,7 @@ use baton_wire::{
     quota::{Amount, add_to},
 };
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
 
 use crate::{Accountant, Error};
 
@@ -17,28 +18,40 @@ use crate::{Accountant, Error};
 const AT_ONCE_PER_SHARD: usize = 4;
 const AT_ONCE_MAX: usize = 256;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Directory {
-    pub ino: Ino,
     /// Where its parent is in the list, and its name there.
     pub place: Option<(usize, Name)>,
     /// Of all that is below it.
     pub total: Amount,
-    /// It was not looked into.
-    pub is_closed: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sums {
     /// Each comes after its parent.
     pub directories: Vec<Directory>,
     pub owners: BTreeMap<u32, Amount>,
+    /// How many directories were not looked into.
+    pub closed: usize,
 }
 
-impl Directory {
-    fn new(ino: Ino, place: Option<(usize, Name)>) -> Self {
-        Self { ino, place, total: Amount::default(), is_closed: false }
-    }
+/// Which directories get a total of their own.
+#[derive(Clone, Copy)]
+pub struct Detail {
+    pub depth: usize,
+    /// With more, the sum fails.
+    pub count_max: usize,
+}
+
+/// A page of a directory that is yet to be added up.
+#[derive(Clone, Copy)]
+struct Visit {
+    dir: Ino,
+    after: u64,
+    depth: usize,
+    /// The places in the list under which its contents count, and it does itself.
+    at: usize,
+    parent: Option<usize>,
 }
 
 impl Accountant {
@@ -46,50 +59,67 @@ impl Accountant {
     pub async fn add_up(
         &self,
         top: Ino,
+        detail: Detail,
         may_list: impl AsyncFn(Ino) -> bool,
     ) -> Result<Sums, Error> {
         let at_once = AT_ONCE_MAX.min(AT_ONCE_PER_SHARD * self.fetch_map().await?.shards.len());
-        let (mut directories, mut owners) = (vec![Directory::new(top, None)], BTreeMap::new());
-        let (mut waiting, mut seen) = (vec![(0, 0)], Set::from_iter([top]));
-        let visit = async |at: usize, dir, after| match after > 0 || may_list(dir).await {
-            true => self.page(dir, after).await.map(|page| (at, Some(page))),
-            false => Ok((at, None)),
+        let (mut directories, mut owners, mut closed) =
+            (vec![Directory::default()], BTreeMap::new(), 0);
+        let mut waiting = vec![Visit { dir: top, after: 0, depth: 0, at: 0, parent: None }];
+        let mut seen = Set::from_iter([top]);
+        let make = async |visit: Visit| match visit.after > 0 || may_list(visit.dir).await {
+            true => self.page(visit.dir, visit.after).await.map(|page| (visit, Some(page))),
+            false => Ok((visit, None)),
         };
         let mut visits = FuturesUnordered::new();
         loop {
             while visits.len() < at_once
-                && let Some((at, after)) = waiting.pop()
+                && let Some(visit) = waiting.pop()
             {
-                visits.push(visit(at, directories[at].ino, after));
+                visits.push(make(visit));
             }
-            let Some((at, page)) = visits.next().await.transpose()? else { break };
+            let Some((visit, page)) = visits.next().await.transpose()? else { break };
             let Some(page) = page else {
-                directories[at].is_closed = true;
+                closed += 1;
                 continue;
             };
             let linked = page.linked.into_iter().filter(|(ino, ..)| seen.insert(*ino));
             let linked = linked.map(|(_, owner, amount)| (owner, amount));
             for (owner, amount) in page.owners.into_iter().chain(linked) {
                 add_to(&mut owners, owner, amount);
-                directories[at].total = directories[at].total + amount;
+                directories[visit.at].total = directories[visit.at].total + amount;
             }
-            if let (Some(owner), Some((parent, _))) = (page.owner, &directories[at].place) {
-                let (parent, itself) = (*parent, Amount { bytes: 0, files: 1 });
+            if let (Some(owner), Some(parent)) = (page.owner, visit.parent) {
+                let itself = Amount { bytes: 0, files: 1 };
                 add_to(&mut owners, owner, itself);
                 directories[parent].total = directories[parent].total + itself;
             }
-            for (name, ino) in page.directories.into_iter().filter(|(_, ino)| seen.insert(*ino)) {
-                waiting.push((directories.len(), 0));
-                directories.push(Directory::new(ino, Some((at, name))));
+            for (name, dir) in page.directories.into_iter().filter(|(_, ino)| seen.insert(*ino)) {
+                let mut inner = Visit {
+                    dir,
+                    after: 0,
+                    depth: visit.depth + 1,
+                    parent: Some(visit.at),
+                    ..visit
+                };
+                if inner.depth <= detail.depth {
+                    inner.at = directories.len();
+                    directories
+                        .push(Directory { place: Some((visit.at, name)), ..Default::default() });
+                }
+                waiting.push(inner);
             }
-            waiting.extend(page.next.map(|after| (at, after)));
+            if directories.len() > detail.count_max {
+                return Err(Error::TooManyDirectories(detail.count_max));
+            }
+            waiting.extend(page.next.map(|after| Visit { after, ..visit }));
         }
         for at in (0..directories.len()).rev() {
-            if let Directory { place: Some((parent, _)), total, .. } = directories[at] {
+            if let Directory { place: Some((parent, _)), total } = directories[at] {
                 directories[parent].total = directories[parent].total + total;
             }
         }
-        Ok(Sums { directories, owners })
+        Ok(Sums { directories, owners, closed })
     }
 
     /// With the files that are on other shards.

@@ -80,3 +80,16 @@ fn a_users_du_counts_only_what_is_in_the_directories_that_they_may_list() {
         for dir in open missing; do fails 'no such directory' users_baton du /secret/$dir; done"#;
     run(&Cluster::up_with(&["--mounts", "6"]), &format!("{TREE}{script}"));
 }
+
+#[test]
+fn a_users_du_of_a_deep_tree_takes_little_of_the_nodes_memory() {
+    let script = r#"
+        (cd mnt/0/open; python3 -c 'import os
+for _ in range(600): os.mkdir(b"\xff" * 250, 0o755); os.chdir(b"\xff" * 250)')
+        peak() { awk '/^VmHWM/ { print int($2 / 1024) }' /proc/$(<pid/node-0.pid)/status; }
+        await users_baton du -c conf/0/node.toml /open >/dev/null; before=$(peak)
+        [ $(users_baton du -c conf/0/node.toml /open --depth 1000 | grep -c /open) = 601 ]
+        echo "from $before to $(peak) MiB"; (($(peak) < before + 64))
+    "#;
+    run(&Cluster::up(), &format!("{TREE}{script}"));
+}

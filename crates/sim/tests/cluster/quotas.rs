@@ -61,7 +61,11 @@ impl Stage {
     pub async fn check_counts(&self) {
         for Standing { quota, used } in self.accountant().settle(|_| ()).await.unwrap().quotas {
             let walked = self.walk_below(quota.top).await;
-            let sums = self.accountant().add_up(quota.top, async |_| true).await.unwrap();
+            let sums = self
+                .accountant()
+                .add_up(quota.top, baton_usage::Detail { depth: 0, count_max: 1 }, async |_| true)
+                .await
+                .unwrap();
             assert_eq!([used, sums.directories[0].total], [walked; 2], "{quota:?}");
         }
         self.heal_and_check(MINUTE).await.unwrap();
