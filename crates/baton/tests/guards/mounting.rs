@@ -82,7 +82,6 @@ fn a_tree_in_fstab_is_mounted_at_boot_although_its_mount_point_is_covered() {
         echo "$PWD/conf/5/node.toml $PWD/mnt/5 baton ro,noexec,_netdev,nofail 0 0" >fstab
         mkdir sbin; printf '#!/bin/sh\nPATH=%s exec %s "$@"\n' "$PWD/bin:$PATH" $helper |
             install /dev/stdin sbin/mount.baton
-        $(command_of ExecCondition)
         export -f is_restricted fails
         unshare --mount bash -ec "mount --bind sbin /sbin; $(command_of ExecStart) --fstab fstab; is_restricted""#;
     run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
@@ -117,6 +116,17 @@ fn the_mount_helper_succeeds_only_once_the_tree_is_there() {
     let script = r#"
         mount -t tmpfs placeholder mnt/5; trap 'stop $(<node.pid); umount mnt/5' EXIT
         mount_baton -o rw,_netdev,nofail; grep master mnt/5/plate"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+/// At boot both the mount's unit and `baton-fstab.service` may run the helper.
+#[test]
+fn two_mount_helpers_at_once_both_wait_for_a_late_cluster() {
+    let script = r#"
+        baton dev pause . 0 1 2 3 4
+        for _ in 1 2; do (mount_baton -o rw; grep master mnt/5/plate) & helpers+=($!); done
+        sleep 5; baton dev resume . 0 1 2 3 4
+        for pid in ${helpers[@]}; do wait $pid; done"#;
     run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
 }
 

@@ -14,7 +14,10 @@ use std::{
     thread,
 };
 
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::{
+    event::epoll,
+    net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags},
+};
 
 use crate::{
     SOON,
@@ -83,7 +86,10 @@ impl Manager {
             if let Some(RecvAncillaryMessage::ScmRights(mut fds)) = control.drain().next()
                 && has("FDSTORE=1")
             {
-                assert!(self.store.insert(name.into(), fds.next().unwrap()).is_none());
+                let fd = fds.next().unwrap();
+                if has("FDPOLL=0") || can_be_watched(&fd) {
+                    assert!(self.store.insert(name.into(), fd).is_none());
+                }
             }
         }
     }
@@ -97,6 +103,13 @@ impl Manager {
         node.kill().unwrap();
         thread::spawn(move || node.wait());
     }
+}
+
+/// As in systemd's `service_add_fd_store`, which forgives only `EPERM`.
+fn can_be_watched(fd: &OwnedFd) -> bool {
+    let watcher = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
+    let added = epoll::add(watcher, fd, epoll::EventData::new_u64(0), epoll::EventFlags::empty());
+    matches!(added, Ok(()) | Err(rustix::io::Errno::PERM))
 }
 
 /// The manager has a thread of its own, whose children inherit no file of the test's.

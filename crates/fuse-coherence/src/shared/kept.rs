@@ -49,8 +49,11 @@ impl Kept {
 
     /// Gives the service manager, if there is one, this in place of what it has under that name.
     pub fn deposit(name: &str, fd: Option<BorrowedFd>) {
+        // systemd refuses an `O_PATH` descriptor if it is to watch that.
+        let unwatched = (name == DOOR).then_some(NotifyState::Custom("FDPOLL=0"));
         let name = NotifyState::FdName(name);
-        let store = |fd| sd_notify::notify_with_fds(&[NotifyState::FdStore, name.clone()], &[fd]);
+        let how = Vec::from_iter([NotifyState::FdStore, name.clone()].into_iter().chain(unwatched));
+        let store = |fd| sd_notify::notify_with_fds(&how, &[fd]);
         let outcome = sd_notify::notify(&[NotifyState::FdStoreRemove, name.clone()])
             .and_then(|()| fd.map_or(Ok(()), store));
         if let Err(error) = outcome {
