@@ -35,9 +35,11 @@ Such a workstation is left draining, which needs no new format or command, and e
 
 **What is left.** A workstation's word that it has stayed mounted is believed, during the command only. A drain that at most half of the storage nodes ever heard of is lost with them.
 
+The same mistake was in the polls by which the council asks shards for new quota counts. They were ordered by its term, which went from 5 to 2 in a recovery. They now count its life too.
+
 ## Cost and tests
 
 Each storage node writes its map, with three syncs, at each start and each such change, a scheduled snapshot included. Commands wait for that. In a small cluster, workstations that restarted must be let in by hand.
 
-The tests are in `sim/tests/cluster/recoveries/policy.rs`, and all four failed before. A recovery can now name a node that had just joined, so
+The tests are in `sim/tests/cluster/recoveries/policy.rs`, and all five failed before. A recovery can now name a node that had just joined, so
 `recovery_waits_for_a_node_that_joined_just_before_the_loss_and_is_off` checks that, and then deletes the stored map to check the count as before.

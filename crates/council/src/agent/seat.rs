@@ -181,8 +181,13 @@ impl Agent {
             group.changed().until(|| group.leading().is_some()).await;
             let Some(term) = group.leading() else { continue };
             tracing::info!(term, "leading the council");
-            let leader =
-                Rc::new(Leader::new(self.rpc.clone(), group.clone(), council.clone(), term));
+            let leader = Rc::new(Leader::new(
+                self.rpc.clone(),
+                group.clone(),
+                council.clone(),
+                self.life(),
+                term,
+            ));
             if self.heard.get().is_some_and(|(_, sent)| self.host().now() - sent < OVERDUE_AGE_MAX)
             {
                 leader.inherit(&self.overdue.borrow(), &self.absences.borrow());

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_wire::{
-    ProjectId, ShardId,
+    Life, ProjectId, ShardId,
     map::ClusterMap,
     quota::{Accounts, Amount, Growth, Poll, ShareAccounts, Shared, Ticket, add_to},
 };
@@ -45,9 +45,10 @@ enum Stage {
 }
 
 impl Books {
-    pub fn new(term: u64) -> Self {
+    pub fn new(life: Life, term: u64) -> Self {
         let (reports, sum, unanswered, to_nudge, reservations) = Default::default();
-        let last_poll = Poll { term, number: 0 };
+        // A refounded council's terms start again, but shards remember the old one's polls.
+        let last_poll = Poll { term: u64::from(life.0) << 48 | term, number: 0 };
         Self {
             reports,
             sum,

@@ -26,7 +26,7 @@ use std::{
 use baton_consensus::{Group, NotLeader};
 use baton_host::{Host, Signal, Time};
 use baton_rpc::Rpc;
-use baton_wire::{NodeId, admin::Denied, council::Usage, transient};
+use baton_wire::{Life, NodeId, admin::Denied, council::Usage, transient};
 use crash_loops::CrashLoops;
 use futures::{
     FutureExt,
@@ -83,7 +83,13 @@ pub struct Leader {
 
 impl Leader {
     /// The replica must have applied an entry of this term.
-    pub fn new(rpc: Rpc, group: Group<Council>, council: Rc<Council>, term: u64) -> Self {
+    pub fn new(
+        rpc: Rpc,
+        group: Group<Council>,
+        council: Rc<Council>,
+        life: Life,
+        term: u64,
+    ) -> Self {
         let leases = RefCell::new(Leases::new(council.state().map(), rpc.host().now()));
         let usage = Cell::new(Roster::default().usage(council.state().map()));
         let (roster, revocations, progress, gathering, settled, awaited, settling, calm_for) =
@@ -100,7 +106,7 @@ impl Leader {
             usage,
             progress,
             pinned: Default::default(),
-            books: RefCell::new(books::Books::new(term)),
+            books: RefCell::new(books::Books::new(life, term)),
             policy: Default::default(),
             gathering,
             settled,

@@ -1,12 +1,14 @@
 //! What operators had decided while the council's surviving seats were away.
 
+use std::rc::Rc;
+
 use baton_snapshot::Frozen;
 use baton_wire::{
     Errno, Level,
     admin::{FinishUpgrade, Invite, InviteLimited},
     limits::Limits,
     map::Quota,
-    quota::SetQuota,
+    quota::{SetQuota, WantAccounts},
     store::Ping,
 };
 
@@ -140,5 +142,41 @@ fn recovery_does_not_undo_the_end_of_an_upgrade() {
         }
         decide_and_lose(cluster, cluster.ask(FinishUpgrade(next))).await.unwrap();
         assert_eq!(cluster.map().await.level, next);
+    });
+}
+
+/// A shard's leader may outlive the council, and takes a poll below the last one for answered.
+#[test]
+fn a_refounded_councils_polls_for_quota_counts_come_after_the_old_ones() {
+    tell(0, 12, async |cluster| {
+        for _ in 0..3 {
+            cluster.resign(cluster.status().await.council_leader).await;
+        }
+        let mount = cluster.mount(cluster.add(None));
+        let top = mount.make(ROOT, &name("top"), Kind::Dir, 0).await.unwrap();
+        cluster.accountant().set(top, |it| it.files = Some(4)).await.unwrap();
+        cluster.accountant().settle(|_| ()).await.unwrap();
+        let overfill = async |label: &str| {
+            let polls = Rc::new(RefCell::new(BTreeSet::new()));
+            let seen = polls.clone();
+            cluster.world.set_filter(move |it| {
+                seen.borrow_mut().extend(it.cast::<WantAccounts>().map(|it| it.poll));
+                Verdict::Pass
+            });
+            for number in 0..8 {
+                let _may_be_refused =
+                    mount.make(top, &name(&format!("{label}{number}")), Kind::Dir, 0).await;
+            }
+            cluster.world.sleep(3 * SECOND).await;
+            assert_eq!(mount.make(top, &name(label), Kind::Dir, 0).await, Err(Errno::DQUOT));
+            polls.take()
+        };
+        let before = overfill("old").await;
+        let lost = three_seats(&cluster.map().await);
+        destroy(cluster, &lost);
+        recover(cluster, &lost).await;
+        cluster.world.sleep(3 * SECOND).await;
+        let after = overfill("new").await;
+        assert!(after.first().unwrap() > before.last().unwrap(), "{before:?} and then {after:?}");
     });
 }
