@@ -21,7 +21,8 @@ With one of three survivors full, draining or in maintenance, no lost trio could
 It now names each such node with its remedy. It does not end a drain or a maintenance itself: somebody may be about to switch that machine off.
 
 The simulator's random disasters (seed 31000000802) found a third false reason: just after a machine had been added, `recover` asked for another. It now gives that one 5 s to find the council.
+And with one of two survivors started without its disk, it said that only one node was left. It now names the other.
 
 ## Cost and tests
 
-A run with two nodes takes those 5 s longer. Both tests are in `sim/tests/cluster/recoveries/halfway.rs`. Before the fixes they gave `NoCouncil` and the false reason.
+A run with two nodes takes those 5 s longer. The tests are in `sim/tests/cluster/recoveries/halfway.rs`. Before the fixes they gave `NoCouncil` and the false reasons.

@@ -168,6 +168,9 @@ fn print(report: &Report, shown: usize) {
     for problem in report.problems.iter().take(shown) {
         println!("{problem}");
     }
+    if !report.damaged_snapshots.is_empty() {
+        println!("\nThese snapshots have that lost data: {}", report.damaged_snapshots.join(" "));
+    }
     match report.problems.len() {
         0 => println!("All is well."),
         count => println!(

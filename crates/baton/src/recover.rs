@@ -132,6 +132,13 @@ fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
     }
     if let (lost @ 1.., all) = damage.trios {
         lines.push(format!("{lost} of {all} trios have no copy left. Their chunks are LOST."));
+        if !damage.silent.is_empty() {
+            lines.push(format!(
+                "Nodes {} do not answer, and may have some of those chunks. Start them before you restore \
+                 or delete any file.",
+                list(&damage.silent)
+            ));
+        }
     }
     if !damage.shards.is_empty() || matches!(damage.council, CouncilDamage::Lost { .. }) {
         lines

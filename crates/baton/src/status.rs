@@ -125,9 +125,10 @@ pub fn verdict(safety: Safety) -> (&'static str, &'static str) {
         Safety::Unavailable => {
             ("unavailable", "Some data is UNAVAILABLE until silent nodes return. Do not wipe them.")
         }
-        Safety::Lost => {
-            ("lost", "Some data may be LOST: every disk that held it is missing, old or damaged.")
-        }
+        Safety::Lost => (
+            "lost",
+            "Some data may be LOST, from files or snapshots: every disk that held it is missing, old or damaged.",
+        ),
     }
 }
 
@@ -261,7 +262,7 @@ fn advice(status: &Status) -> Vec<String> {
         (status.stranded_trios.is_empty() && !status.lost_trios.is_empty()).then(|| {
             "If a node has lately started on an empty disk, its old one may have good copies: put \
              that back. Otherwise `baton fsck --lost` lists the damaged files. Restore or delete them, \
-             and delete the snapshots that have them."
+             and then the snapshots that `baton fsck` names."
                 .into()
         }),
         about(

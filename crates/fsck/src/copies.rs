@@ -347,6 +347,13 @@ impl Shortfalls {
         self.0.keys().flat_map(|id| catalogue.uses(*id)).map(|it| file_of(it).1)
     }
 
+    pub fn lost_from_snapshots(&self, catalogue: &Catalogue) -> BTreeSet<ChunkId> {
+        let is_lost =
+            |it: &Tally| it.good + it.unheard == 0 && !it.readable_in.contains(&SNAPSHOTS);
+        let lost = self.0.iter().filter(|(_, tally)| is_lost(tally)).map(|(id, _)| *id);
+        lost.filter(|id| catalogue.uses(*id).any(|(_, user)| user == SNAPSHOTS)).collect()
+    }
+
     /// One problem for each name of each file, the worst files first.
     pub fn describe(&self, catalogue: &Catalogue, namespace: &Namespace) -> Vec<Problem> {
         // The fewest copies of any chunk, and the bytes that are lost or out of reach.

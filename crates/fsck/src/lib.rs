@@ -19,6 +19,7 @@ mod report;
 mod scan;
 mod shards;
 mod sieve;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 
@@ -101,7 +102,13 @@ pub async fn check(
     progress: &dyn Fn(Progress),
 ) -> Result<Report, Error> {
     let checker = Checker { rpc, council, options, progress };
-    let mut report = checker.survey().await?.into_report();
+    let survey = checker.survey().await?;
+    let lost = survey.shortfalls.lost_from_snapshots(&survey.catalogue);
+    let mut report = survey.into_report();
+    if !lost.is_empty() {
+        report.damaged_snapshots =
+            shards::Shards::new(&checker).await?.snapshots_with(&lost).await?;
+    }
     checker.compare_replicas(&mut report).await?;
     checker.audit_accounts(&mut report).await?;
     Ok(report)

@@ -22,6 +22,8 @@ pub struct Report {
     /// The shards of which at least two replicas were caught at the same point of their log.
     pub shards_compared: u64,
     pub problems: Vec<Problem>,
+    /// The snapshots that have lost data which the tree no longer has.
+    pub damaged_snapshots: Vec<String>,
 }
 
 impl Report {

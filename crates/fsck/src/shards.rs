@@ -34,7 +34,7 @@ impl<'a> Shards<'a> {
         Ok(located.child.filter(|(found, _)| found == name).map(|(_, entry)| entry.ino))
     }
 
-    async fn ask<C: Call<Reply = Result<T, Refusal>>, T>(
+    pub async fn ask<C: Call<Reply = Result<T, Refusal>>, T>(
         &mut self,
         shard: ShardId,
         request: &C,

@@ -170,6 +170,7 @@ impl Recovery<'_> {
             }
         }
         if fit.len() < 2 {
+            self.require_all(map, |node| fit.contains(node))?;
             return Err(Refused::Alone);
         }
         fit.sort_by_key(|node| {

@@ -51,6 +51,8 @@ pub struct Damage {
     pub trios: (usize, usize),
     /// The storage nodes that it goes on with.
     pub survivors: Vec<NodeId>,
+    /// Those of them that do not answer. They may have chunks of the lost trios, from earlier times.
+    pub silent: Vec<NodeId>,
     /// The workstations that are left draining, since only the lost nodes may have known of their removal.
     pub held: Vec<NodeId>,
 }
@@ -135,10 +137,19 @@ impl Recovery<'_> {
             _ => self.stricken_by_map(&map),
         };
         let trios = (self.lost_trios(&map).len(), map.trios.len());
+        let answers = self.ask_each(self.survivors(&map), &GetAwaited).await;
         let workstations = map.nodes.iter().filter(|(_, it)| !it.stores && !it.is_transient);
         let held = workstations.filter(|(_, it)| it.standing == Standing::Draining);
         let held = held.map(|(node, _)| *node).collect();
-        Ok(Damage { council, shards, trios, survivors: self.survivors(&map).collect(), held })
+        let silent = self.survivors(&map).filter(|node| !answers.contains_key(node)).collect();
+        Ok(Damage {
+            council,
+            shards,
+            trios,
+            survivors: self.survivors(&map).collect(),
+            silent,
+            held,
+        })
     }
 
     /// Gives the shards that it has refounded. They serve once their tables have been copied.

@@ -204,6 +204,26 @@ fn a_snapshot_survives_the_loss_of_every_disk_two_at_a_time() {
 }
 
 #[test]
+fn fsck_names_the_snapshots_that_have_a_ruined_chunk_of_a_deleted_file() {
+    play_damaging(async |stage| {
+        stage.take("early").await;
+        stage.a.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
+        stage.take("monday").await;
+        stage.take("tuesday").await;
+        stage.a.remove(ROOT, &name("f"), false).await.unwrap();
+        stage.take("late").await;
+        stage.world.sleep(MINUTE).await;
+        for node in stage.nodes() {
+            for segment in crate::copies::segments(stage, node) {
+                stage.world.flip_byte(node, &segment, crate::copies::FIRST_IMAGE);
+            }
+        }
+        let report = stage.fsck(&Options::default()).await.unwrap();
+        assert_eq!(report.damaged_snapshots, ["monday", "tuesday"]);
+    });
+}
+
+#[test]
 fn fsck_blames_the_snapshots_and_not_the_file_for_a_ruined_chunk_of_an_old_version() {
     play_damaging(async |stage| {
         let ino = stage.a.put(ROOT, &name("f"), 0, big(1)).await.unwrap();

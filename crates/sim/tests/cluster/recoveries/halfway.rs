@@ -44,3 +44,38 @@ fn recovery_names_a_survivor_that_it_needs_and_that_is_set_aside() {
         assert_eq!(expect_only(cluster, &expected).await, []);
     });
 }
+
+#[test]
+fn recovery_on_two_survivors_names_the_one_that_has_started_without_its_disk() {
+    tell(0, 5, async |cluster| {
+        let ((lost, _), node) = (prepare(cluster, three_seats).await, NodeId(4));
+        destroy(cluster, &lost);
+        cluster.world.kill(node);
+        let disk = cluster.world.snapshot(node);
+        cluster.world.wipe(node);
+        cluster.start(node);
+        assert_eq!(try_recover(cluster, &lost).await, Err(Refused::Absent(vec![node])));
+        cluster.world.roll_back(node, &disk);
+        cluster.start(node);
+        assert_eq!(try_recover(cluster, &lost).await, Err(Refused::TooFewNodes));
+    });
+}
+
+#[test]
+fn recovery_names_the_silent_nodes_that_it_would_go_on_without() {
+    tell(0, 12, async |cluster| {
+        let map = cluster.map().await;
+        let lost = nodes_of_a_shard(&map, 3);
+        let is_spare = |node: &NodeId| {
+            let (mut groups, more) = (
+                map.shards.values().map(|it| &it.seats).chain([&map.council]),
+                [&lost[..], &[*node]].concat(),
+            );
+            groups.all(|it| keeps_majority(it, &more) || !nodes_of(it).contains(node))
+        };
+        let away = cluster.nodes().into_iter().find(is_spare).unwrap();
+        cluster.world.power_cut(away);
+        destroy(cluster, &lost);
+        assert_eq!(cluster.recovery(&lost).assess().await.unwrap().silent, [away]);
+    });
+}
