@@ -96,7 +96,7 @@ struct Memory(File);
 
 impl Memory {
     fn of(thread: u32) -> Option<Self> {
-        File::open(format!("/proc/{thread}/mem")).ok().map(Self)
+        crate::shortage::outwait(|| File::open(format!("/proc/{thread}/mem"))).ok().map(Self)
     }
 
     fn words(&self, address: u64, count: u64) -> Option<Vec<u64>> {

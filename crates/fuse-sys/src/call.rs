@@ -56,7 +56,7 @@ impl Call {
     pub async fn of(host: &Host, thread: u32) -> Option<Self> {
         let (mut yields, mut pause) = (0..YIELDS_MAX, LOOK_FIRST);
         loop {
-            match caller::read(thread, "syscall")? {
+            match caller::read_as_task(host, thread, "syscall").await? {
                 text if !text.starts_with("running") => return Self::parse(&text),
                 _ if yields.next().is_some() => std::thread::yield_now(),
                 _ => {

@@ -11,7 +11,10 @@ use std::{
 };
 
 use baton_fuse_proto::request::{Request, UNKNOWN_THREAD};
+use baton_host::Host;
 use baton_wire::fs::Attr;
+
+use crate::shortage;
 
 /// Room for the deepest stack that the kernel shows.
 const HEAD_LEN: usize = 4096;
@@ -228,8 +231,14 @@ pub(crate) fn try_read(thread: u32, file: &str) -> io::Result<String> {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     let mut head = [0; HEAD_LEN];
-    let len = File::open(format!("/proc/{thread}/task/{thread}/{file}"))?.read(&mut head)?;
+    let path = format!("/proc/{thread}/task/{thread}/{file}");
+    let len = shortage::outwait(|| File::open(&path))?.read(&mut head)?;
     Ok(String::from_utf8_lossy(&head[..len]).into_owned())
+}
+
+/// As [`read`], for the mount's own thread.
+pub(crate) async fn read_as_task(host: &Host, thread: u32, file: &str) -> Option<String> {
+    shortage::outwait_as_task(host, async || try_read(thread, file)).await.ok()
 }
 
 pub fn is_from_process(request: &Request, process: u32) -> bool {

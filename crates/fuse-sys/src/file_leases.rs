@@ -51,7 +51,8 @@ impl Attempts {
 pub fn break_leases(file: BorrowedFd) -> Result<bool, OsError> {
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     let flags = OFlags::WRONLY | OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    match rustix::fs::open(path, flags, Mode::empty()) {
+    let opened = crate::shortage::outwait(|| rustix::fs::open(&path, flags, Mode::empty()));
+    match opened.map_err(|error| OsError::from_io_error(&error).unwrap_or(OsError::IO)) {
         Err(OsError::WOULDBLOCK) => Ok(true),
         Ok(_) | Err(REFUSAL) => Ok(false),
         Err(error) => Err(error),

@@ -114,6 +114,8 @@ impl Gate {
         let mut buffer = [0; TAKEN_AT_ONCE * EVENT_LEN];
         let room = most.clamp(1, TAKEN_AT_ONCE) * EVENT_LEN;
         let len = loop {
+            // The kernel would refuse each call for which it got no descriptor.
+            drop(crate::shortage::duplicate(self));
             match rustix::io::read(&self.0, &mut buffer[..room]) {
                 Ok(len @ 1..) => break len,
                 // A lease gives the same error as an empty queue.

@@ -25,6 +25,7 @@ pub mod restrictions;
 pub mod root;
 pub mod seal;
 pub mod shelf;
+pub mod shortage;
 pub mod sleeve;
 pub mod stack;
 pub mod tails;

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::channel::oneshot;
 
-use crate::{device::Device, stack};
+use crate::{device::Device, shortage, stack};
 
 /// Each call that is stuck takes a thread. Beyond this many, calls queue.
 const THREADS_MAX: usize = 64;
@@ -49,7 +49,10 @@ impl Pool {
         job: impl FnOnce(&Device) -> T + Send + 'static,
     ) -> impl Future<Output = Option<T>> + 'static {
         let ((sender, receiver), device) = (oneshot::channel(), self.device.clone());
-        self.threads.run(Box::new(move || drop(sender.send(job(&device)))));
+        self.threads.run(Box::new(move || {
+            shortage::MAY_BLOCK.set(true);
+            drop(sender.send(job(&device)))
+        }));
         async move { receiver.await.ok() }
     }
 

@@ -245,7 +245,7 @@ fn status_numbers(thread: u32, label: &str) -> io::Result<Vec<u32>> {
 }
 
 pub fn numbers_in(dir: &str) -> io::Result<Vec<u32>> {
-    let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name()));
+    let names = crate::shortage::outwait(|| fs::read_dir(dir))?.map(|entry| Ok(entry?.file_name()));
     let names: Vec<_> = names.collect::<io::Result<_>>()?;
     Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
 }

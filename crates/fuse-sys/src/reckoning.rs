@@ -83,7 +83,10 @@ pub fn range_from_end(size: u64, (start, len): (i64, i64)) -> Result<(u64, u64),
 
 fn memory<const LEN: usize>(thread: u32, address: u64) -> Option<[u8; LEN]> {
     let mut bytes = [0; LEN];
-    File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut bytes, address).ok()?;
+    crate::shortage::outwait(|| File::open(format!("/proc/{thread}/mem")))
+        .ok()?
+        .read_exact_at(&mut bytes, address)
+        .ok()?;
     Some(bytes)
 }
 

@@ -8,7 +8,7 @@ use rustix::{
     process::{Pid, test_kill_process},
 };
 
-use crate::caller;
+use crate::{caller, shortage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
@@ -23,14 +23,15 @@ impl Stack {
         let mut was_asleep = false;
         loop {
             // A thread that begins to run meanwhile shows only a part, and not the same part twice.
-            let stack = caller::read(thread, "stack")?;
-            if stack.contains(" fuse_") && caller::read(thread, "stack")? == stack {
+            let read = || caller::read_as_task(host, thread, "stack");
+            let stack = read().await?;
+            if stack.contains(" fuse_") && read().await? == stack {
                 return Some(Self(stack));
             }
             if was_asleep {
                 return None;
             }
-            was_asleep = state(thread)? != 'R';
+            was_asleep = state_in(&caller::read_as_task(host, thread, "status").await?)? != 'R';
             if !was_asleep {
                 host.sleep(LOOK_EVERY).await;
             }
@@ -230,7 +231,9 @@ fn sleeps_on_page(stack: &str) -> bool {
 
 /// Whether this process can see threads' stacks.
 pub fn is_visible() -> bool {
-    caller::read(std::process::id(), "stack").is_some()
+    let own = caller::try_read(std::process::id(), "stack");
+    // Or a move would count as one that need not be followed.
+    own.is_ok() || shortage::is_cause_of(&own)
 }
 
 /// A read or write that has got this far is done with names and attributes.
@@ -244,5 +247,9 @@ pub fn has_ended(thread: u32) -> bool {
 
 /// Not from `stat`, which waits for an `execve` that may be waiting for us.
 pub(crate) fn state(thread: u32) -> Option<char> {
-    caller::read(thread, "status")?.split_once("\nState:\t")?.1.chars().next()
+    state_in(&caller::read(thread, "status")?)
+}
+
+fn state_in(status: &str) -> Option<char> {
+    status.split_once("\nState:\t")?.1.chars().next()
 }

@@ -238,8 +238,9 @@ impl Witness {
         &self,
         scope: Scope,
     ) -> io::Result<impl FnOnce() -> io::Result<Vec<OwnedFd>> + Send + use<>> {
-        let missing = (self.links.len()..scope as usize)
-            .map(|at| Ok((Program(self.programs[at].0.try_clone()?), TRACEPOINTS[at])));
+        let missing = (self.links.len()..scope as usize).map(|at| {
+            Ok((Program(crate::shortage::duplicate(&self.programs[at])?), TRACEPOINTS[at]))
+        });
         let missing = missing.collect::<io::Result<Vec<_>>>()?;
         Ok(move || missing.iter().map(|(program, tracepoint)| program.attach(tracepoint)).collect())
     }

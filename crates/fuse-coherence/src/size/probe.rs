@@ -14,6 +14,7 @@ mod errands;
 use std::{
     cell::Cell,
     fs::File,
+    io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
@@ -25,6 +26,7 @@ use baton_fuse_sys::{
     device::Device,
     mount,
     pool::{Pool, Watched},
+    shortage::{duplicate, outwait},
 };
 use baton_host::{Host, Map, Set};
 use baton_wire::{
@@ -300,7 +302,7 @@ impl Door {
         self.run_watched(&self.walkers, move |held, way| {
             as_visitor(way, || {
                 let parent = held.walk(&parent)?;
-                let look_up = |name| rustix::fs::openat(&parent, name, HANDLE, Mode::empty()).ok();
+                let look_up = |name| open_at(&parent, name).ok();
                 lock(way).bringers.insert(this_thread(), dir);
                 let found = look_up(name.as_ref().map_or(hidden.as_bytes(), |it| &it.0));
                 lock(way).bringers.remove(&this_thread());
@@ -365,11 +367,9 @@ impl Door {
             let _ = File::open("/proc/thread-self/status").map(|file| status.set(file));
             // Lookups of one name wait for each other, which would look like waiting for the lock.
             let name = format!("{name}{}", this_thread());
-            as_visitor(way, || {
-                rustix::fs::openat(held.walk(&path)?, name, HANDLE, Mode::empty()).err()
-            })
+            as_visitor(way, || open_at(held.walk(&path)?, &name).err().map(|error| error.kind()))
         });
-        async move { outcome.await == Some(rustix::io::Errno::EXIST) }
+        async move { outcome.await == Some(io::ErrorKind::AlreadyExists) }
     }
 
     /// Whether this lookup is that of [`Self::share_lock`]. It is to be refused with `EEXIST`.
@@ -440,17 +440,22 @@ impl Held {
     fn look_up(&self, ino: Ino, how: &str) -> Option<Seen> {
         // Lookups of one name would wait for each other, so each thread has its own.
         let name = format!("{ino}.{}{how}", this_thread());
-        Seen::of(rustix::fs::openat(&self.door, name, HANDLE, Mode::empty()).ok()?)
+        Seen::of(open_at(&self.door, &name).ok()?)
     }
 
     /// Opens a path below the root. The whole of it may be longer than one call takes.
     fn walk(&self, path: &Path) -> Option<OwnedFd> {
-        path.iter().try_fold(self.root.try_clone().ok()?, |dir, name| step(dir.as_fd(), name))
+        path.iter().try_fold(duplicate(&self.root).ok()?, |dir, name| step(dir.as_fd(), name))
     }
 }
 
-fn step(dir: BorrowedFd, name: impl rustix::path::Arg) -> Option<OwnedFd> {
-    rustix::fs::openat2(dir, name, HANDLE, Mode::empty(), ResolveFlags::NO_SYMLINKS).ok()
+fn open_at(dir: impl AsFd, name: impl rustix::path::Arg + Copy) -> io::Result<OwnedFd> {
+    outwait(|| rustix::fs::openat(&dir, name, HANDLE, Mode::empty()))
+}
+
+fn step(dir: BorrowedFd, name: impl rustix::path::Arg + Copy) -> Option<OwnedFd> {
+    outwait(|| rustix::fs::openat2(dir, name, HANDLE, Mode::empty(), ResolveFlags::NO_SYMLINKS))
+        .ok()
 }
 
 fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {

@@ -194,7 +194,9 @@ impl Filesystem {
             tracing::warn!(%error, pid = request.pid, "EIO: cannot tell whose lock this would be");
             Errno::IO
         };
-        let taker = processes::process_of(request.pid).and_then(Process::find).map_err(unknown)?;
+        let find = async || processes::process_of(request.pid).and_then(Process::find);
+        let taker =
+            baton_fuse_sys::shortage::outwait_as_task(self.host(), find).await.map_err(unknown)?;
         if opener == request.pid || processes::has_thread(taker.pid, opener) {
             return Ok(self.holders.claim(ino, handle, taker));
         }

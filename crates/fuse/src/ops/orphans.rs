@@ -13,7 +13,10 @@ use std::{
 
 use baton_client::Handle;
 use baton_fuse_proto::request::Request;
-use baton_fuse_sys::witness::{Findings, Scope, Unseen, Witness, WriteBacks, drain_batches};
+use baton_fuse_sys::{
+    shortage,
+    witness::{Findings, Scope, Unseen, Witness, WriteBacks, drain_batches},
+};
 use baton_host::{Gate, Set, Time};
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
@@ -206,14 +209,14 @@ impl Filesystem {
 
     async fn attach_witness(&self, scope: Scope) -> Result {
         let _turn = self.orphans.linking.enter(1).await;
-        let attached = async {
+        let attach = async || {
             let attach = self.with_witness(|witness| witness.attacher(scope))?;
             let links =
                 self.lookers.run(|_| attach()).await.ok_or(io::ErrorKind::OutOfMemory)??;
             self.with_witness(|witness| witness.add_links(links))
         };
         if self.lacks(scope)
-            && let Err(error) = attached.await
+            && let Err(error) = shortage::outwait_as_task(self.host(), attach).await
         {
             tracing::error!(%error, "EIO: cannot attach the witness of lost pages");
             return Err(Errno::IO);

@@ -65,7 +65,7 @@ impl Door {
                             on_errand(way, Errand::FetchLifetime, dir, |dir| step(dir, name))
                         })?
                     }
-                    None => step(held.door.as_fd(), format!("{ino}.{}{PEEK}", this_thread()))?,
+                    None => step(held.door.as_fd(), &format!("{ino}.{}{PEEK}", this_thread()))?,
                 };
                 let listed = (errand == Errand::FetchListing).then(|| inode.try_clone().ok());
                 // The first reply may be discarded, or have new values.
