@@ -8,6 +8,7 @@ use std::{
         unix::fs::{FileExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    process::{Command, Stdio},
     ptr::null_mut,
     thread,
     time::{Duration, UNIX_EPOCH},
@@ -23,7 +24,10 @@ use super::{
     toy::{MARK, REQUEST_MAX, Toy},
     updater,
 };
-use crate::{Cluster, common::is_linux_before};
+use crate::{
+    Cluster,
+    common::{BATON, is_linux_before},
+};
 
 const SIZE: u64 = 64 * PAGE as u64;
 /// In the pinned page, and in another.
@@ -171,6 +175,12 @@ fn msync_and_close_save_a_foreign_read_whose_page_has_yet_to_be_dirtied() {
 #[test]
 fn a_foreign_read_into_a_mapping_outlasts_changes_of_leader() {
     let cluster = Cluster::up();
+    // A later child would close copies of the descriptors, which before Linux 6.16 purges the pages.
+    let mut reloader = Command::new("sh");
+    reloader
+        .args(["-c", r#"read -r _; exec "$0" dev reload "$1" 0 2 3 4"#, BATON])
+        .arg(cluster.dir());
+    let mut reloader = reloader.stdin(Stdio::piped()).spawn().unwrap();
     let toy = Toy::mount(cluster.dir());
     // Directories are spread over the shards.
     let trials = Vec::from_iter((0..10).map(|dir| {
@@ -179,7 +189,8 @@ fn a_foreign_read_into_a_mapping_outlasts_changes_of_leader() {
         let read = toy.read_to(target.mapping.address);
         (target, read)
     }));
-    cluster.dev("reload", &["0", "2", "3", "4"]);
+    drop(reloader.stdin.take());
+    assert!(reloader.wait().unwrap().success());
     for (target, read) in trials {
         // The answer names the shard's term, if no notice has yet.
         target.file.metadata().unwrap();
