@@ -9,3 +9,10 @@
 **Fix.** It commits each write, as whenever else no barrier goes up. **Cost:** that commit, on kernels from 6.16 that are built without symbols.
 
 **Test.** `calls`: `syncfs::syncfs_saves_on_a_node_that_has_no_wchan`, which failed before.
+
+## What is left
+
+By its source, `wb_writeback` ends a `syncfs` once it has written as many pages as the machine had dirty pages and inodes in use, and it comes to the barrier last.
+We tried to show that, by dirtying 3 GiB of mappings just after each call began, beside a second `syncfs`. None of 9 calls ended early. But that machine had 9 GB of other dirty pages, so the trial proves little.
+
+To commit each write beside a large mapping would nearly close it. That rule has been [built before](cliffs-for-small-writes.md), and made small writes over 20 times slower. It has not been brought back.

@@ -18,7 +18,7 @@ At the gate, the kernel refused each call for which it could give us no descript
 
 **Cost.** One more `dup` for each batch of calls that is taken from the gate.
 
-**Test.** `shortages`: `descriptors::calls_on_a_mount_that_has_no_descriptors_wait_and_are_right`, of whose four calls three failed before.
+**Test.** `shortages`: `descriptors::calls_on_a_mount_that_has_no_descriptors_wait_and_are_right`, of whose four calls three failed before. The finder's 21 sequences pass.
 
 ## What is left
 

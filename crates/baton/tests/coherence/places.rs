@@ -244,6 +244,19 @@ fn a_working_directory_follows_a_move_into_a_directory_that_another_mount_covers
     assert_eq!(shown, Path::new("final/shot"));
 }
 
+/// An open bug: only directories' moves are followed.
+#[test]
+fn an_open_files_path_follows_a_rename_by_another_mount() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    let file = File::create(here.join("old")).unwrap();
+    fs::rename(there.join("old"), there.join("new")).unwrap();
+    assert_eq!(
+        fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap(),
+        here.join("new")
+    );
+}
+
 /// A program that is killed when this is dropped.
 pub struct Program(pub Child);
 

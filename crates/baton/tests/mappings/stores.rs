@@ -802,3 +802,18 @@ fn populating_a_mapping_through_a_failed_descriptor_returns() {
     };
     assert_eq!(status, 0, "the call had to be killed");
 }
+
+/// An open bug: the daemon dates a store when it hears of it, which is at its write-back.
+#[test]
+fn saving_a_store_leaves_the_time_that_its_node_has_shown() {
+    let cluster = Cluster::up();
+    let path = cluster.mount(0).join("output");
+    fs::write(&path, [0; PAGE]).unwrap();
+    let file = updater(&path);
+    let (mapping, modified) =
+        (Mapping::to_write(&file, PAGE), || file.metadata().unwrap().modified().unwrap());
+    mapping.store(0, 1);
+    let shown = modified();
+    mapping.sync();
+    assert_eq!(modified(), shown);
+}

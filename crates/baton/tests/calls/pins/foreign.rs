@@ -230,6 +230,13 @@ fn a_foreign_read_into_a_purged_page_is_never_lost_in_silence() {
     });
 }
 
+/// An open bug: the kernel drops the page before the daemon hears of the `mmap`.
+#[test]
+fn a_foreign_read_into_a_mapping_outlasts_a_second_mapping() {
+    let events: [Event; _] = [("mmap", Target::purge)];
+    during_a_read(&events, |_, target, synced| assert!(synced.is_ok() && target.has_mark()));
+}
+
 #[test]
 fn fsync_close_and_unlock_report_a_foreign_read_into_a_purged_page() {
     let cluster = Cluster::up();
