@@ -114,11 +114,8 @@ impl Kernel for Link {
     }
 
     fn yield_pages(&self, ino: Ino, bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {
-        match self.caches().zip(self.filesystem.get().and_then(Weak::upgrade)) {
-            Some((caches, filesystem)) => Box::pin(async move {
-                filesystem.outwait_pins(ino, bytes.clone()).await;
-                caches.yield_pages(ino, bytes).await
-            }),
+        match self.caches() {
+            Some(caches) => Box::pin(caches.yield_pages(ino, bytes)),
             None => Box::pin(async {}),
         }
     }

@@ -56,26 +56,6 @@ impl Filesystem {
         });
     }
 
-    /// Puts a yield off, for 2 s at most, until no write-back shows one of its pages pinned.
-    pub async fn outwait_pins(&self, ino: Ino, bytes: std::ops::Range<u64>) {
-        let (Flusher { turn, thread, .. }, began) = (&self.flusher, self.host().now());
-        while self.caches.may_have_stores(ino, bytes.clone())
-            && self.host().now() - began < baton_wire::timing::WINDOW
-        {
-            let (_turn, thread) = (turn.enter(1).await, thread.clone());
-            let flush = self.caches.door.lend_file(ino, move |file| {
-                thread.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, SeqCst);
-                start_write_back(file);
-                thread.store(0, SeqCst);
-            });
-            flush.await;
-            self.caches.door.pass_queue().await;
-            if !self.has_held_page(ino, bytes.clone()) {
-                return;
-            }
-        }
-    }
-
     /// Serves that `open`. It makes no handle, like the one that takes a call from the gate.
     pub fn answer_flusher(&self, request: &Request, op: &Op) -> bool {
         if request.pid == UNKNOWN_THREAD || request.pid != self.flusher.thread.load(SeqCst) {

@@ -73,11 +73,6 @@ impl Filesystem {
         }
     }
 
-    pub(super) fn has_held_page(&self, ino: Ino, bytes: std::ops::Range<u64>) -> bool {
-        let pages = bytes.start - bytes.start % page_size() as u64..bytes.end;
-        self.held_pages.files.borrow().get(&ino).is_some_and(|it| it.range(pages).next().is_some())
-    }
-
     /// Call it regularly.
     pub(super) fn forget_held_pages(&self) {
         self.held_pages.files.borrow_mut().retain(|ino, pages| {
