@@ -39,7 +39,6 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// A directory
-    #[arg(value_parser = typed::path)]
     path: PathBuf,
     /// Show the directories down to this many levels below it
     #[arg(long, short, value_name = "N", default_value_t = 1)]
@@ -81,7 +80,8 @@ impl Enquiry for Subtree {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let report = report(args).with_context(|| format!("cannot add up {}", args.path.display()))?;
+    let report =
+        report(args).with_context(|| format!("cannot add up {}", typed::shown(&args.path)))?;
     println!("{report}");
     Ok(ExitCode::SUCCESS)
 }

@@ -75,6 +75,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let stat = rustix::fs::stat(&args.path).with_context(|| format!("cannot look at {path}"))?;
     let is_fuse = rustix::fs::statfs(&args.path)?.f_type == libc::FUSE_SUPER_MAGIC;
     ensure!(is_fuse, "{path} is not on a BatonFS mount");
+    let is_past = crate::dev::mounts::is_snapshot(stat.st_dev)?;
+    ensure!(!is_past, "{path} is on a mount of snapshots; give the path in the live tree");
     let real = args.path.canonicalize().unwrap_or_default();
     let typed = real.iter().filter_map(|part| Name::new(part.as_bytes()).ok()).collect();
     let dir = real.parent().and_then(|it| rustix::fs::stat(it).ok()).map(|it| Ino(it.st_ino));

@@ -41,7 +41,6 @@ pub enum Verb {
         #[command(flatten)]
         target: Target,
         /// The directory
-        #[arg(value_parser = typed::path)]
         path: PathBuf,
     },
 }
@@ -52,7 +51,6 @@ pub struct SetArgs {
     #[command(flatten)]
     target: Target,
     /// The directory
-    #[arg(value_parser = typed::path)]
     path: PathBuf,
     /// The most data, counting one copy: bytes, a size such as 10G or "10 GiB", or none [default: as it is]
     #[arg(long, value_name = "N", group = "limits", allow_hyphen_values = true, value_parser = Limit::of_bytes)]
@@ -74,7 +72,7 @@ pub fn run(verb: &Verb) -> Result<ExitCode> {
             Ok(if *json { format!("{:#}", to_json(&rows)) } else { table(&rows) })
         }),
         Verb::Remove { target, path } => target.run(async |admin| {
-            let (accountant, shown) = (admin.accountant(), path.display());
+            let (accountant, shown) = (admin.accountant(), typed::shown(path));
             let removing = async {
                 anyhow::Ok(accountant.remove(paths::directory(&admin, path).await?).await?)
             };
@@ -92,7 +90,7 @@ pub fn run(verb: &Verb) -> Result<ExitCode> {
 
 async fn set(admin: &Admin, SetArgs { path, bytes, files, .. }: &SetArgs) -> Result<String> {
     let (accountant, failure) =
-        (admin.accountant(), || format!("cannot set a quota on {}", path.display()));
+        (admin.accountant(), || format!("cannot set a quota on {}", typed::shown(path)));
     let top = paths::directory(admin, path).await.with_context(failure)?;
     let setting = accountant.set(top, |quota| {
         quota.bytes = bytes.map_or(quota.bytes, |limit| limit.0);

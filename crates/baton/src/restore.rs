@@ -20,18 +20,21 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// Where the file or directory was
-    #[arg(value_parser = typed::path)]
     path: PathBuf,
     /// The snapshot that has it
     #[arg(long, value_name = "NAME")]
     from: String,
     /// Where to put it, which must not exist [default: where it was]
-    #[arg(long, value_name = "PATH", value_parser = typed::path)]
+    #[arg(long, value_name = "PATH")]
     to: Option<PathBuf>,
 }
 
 pub fn run(Args { target, path, from, to }: &Args) -> Result<ExitCode> {
     let to = to.as_ref().unwrap_or(path);
+    // Every other name must exist, so only this one could be made by a slip.
+    if let Some(new) = to.file_name().filter(|it| Some(*it) != path.file_name()) {
+        typed::check_path(new.as_ref(), to).map_err(anyhow::Error::msg)?;
+    }
     let restored = target.run(async |admin| {
         let reader = snapshot::reader(&admin).await?;
         let number = snapshot::number_of(from, &reader.map().get())?;
@@ -39,7 +42,7 @@ pub fn run(Args { target, path, from, to }: &Args) -> Result<ExitCode> {
         Ok((reader.restore(number, &ways[0], &ways[1]).await?, ways))
     });
     let (restored, ways) =
-        restored.with_context(|| format!("cannot restore {}", path.display()))?;
+        restored.with_context(|| format!("cannot restore {}", typed::shown(path)))?;
     let (names, bytes) = (HumanCount(restored.names), HumanBytes(restored.bytes));
     // What was typed may have led through a link, or look like a path of this machine.
     let [path, to] = ways.map(|way| in_tree(&way));

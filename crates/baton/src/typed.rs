@@ -95,8 +95,20 @@ pub fn path(text: &str) -> Result<PathBuf, String> {
 /// Refuses a path that looks like a slip. It is not tidied, since either spelling may have data in
 /// it; and for the same reason, one that exists as it was typed is meant.
 pub fn check_path(typed: &Path, resolved: &Path) -> Result<(), String> {
-    let text = typed.to_string_lossy();
-    let slip = if text.contains(|it: char| is_invisible(it) || it == char::REPLACEMENT_CHARACTER) {
+    match slip_in(typed).filter(|_| !crate::places::exists(resolved)) {
+        Some(slip) => Err(format!("the path {:?} {slip}", typed.to_string_lossy())),
+        None => Ok(()),
+    }
+}
+
+/// For an error about a path in the tree or a snapshot. Only they can tell whether it is a slip.
+pub fn shown(path: &Path) -> String {
+    slip_in(path).map_or(path.display().to_string(), |slip| format!("{path:?}, which {slip}"))
+}
+
+fn slip_in(path: &Path) -> Option<&'static str> {
+    let text = path.to_string_lossy();
+    Some(if text.contains(|it: char| is_invisible(it) || it == char::REPLACEMENT_CHARACTER) {
         "has a character that does not show"
     } else if text.split('/').any(|name| name != name.trim()) {
         "has a stray space"
@@ -107,9 +119,8 @@ pub fn check_path(typed: &Path, resolved: &Path) -> Result<(), String> {
     } else if text.contains('\\') {
         "has a backslash"
     } else {
-        return Ok(());
-    };
-    if crate::places::exists(resolved) { Ok(()) } else { Err(format!("the path {text:?} {slip}")) }
+        return None;
+    })
 }
 
 #[cfg(test)]

@@ -3,6 +3,8 @@
 //! A user is shown what they could have found through a mount: the names in a directory that they may
 //! read and search, and whatever they can name in one that they may search.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use baton_wire::{
     Ino,
@@ -12,9 +14,6 @@ use baton_wire::{
 };
 
 use crate::admin::Admin;
-
-/// A path is not followed further up than this.
-const DEPTH_MAX: usize = 64;
 
 const SEARCH: u16 = 1;
 const LIST: u16 = 4 | SEARCH;
@@ -61,8 +60,9 @@ impl Viewer {
         typed: &[Name],
     ) -> Option<Vec<u8>> {
         let (mut path, mut typed) = (Vec::new(), typed.iter().rev());
-        for _ in 0..DEPTH_MAX {
-            let Some((dir, cookie)) = place else { break };
+        // Moves in the meantime can lead in a circle.
+        let mut seen = HashSet::new();
+        while let Some((dir, cookie)) = place.filter(|_| seen.insert(ino)) {
             let parent = locate(admin, map, dir, Some(cookie)).await?;
             let (name, _) = parent.child.filter(|(_, entry)| entry.ino == ino)?;
             let needed = if typed.next() == Some(&name) { SEARCH } else { LIST };

@@ -184,6 +184,27 @@ fn a_restore_brings_back_every_kind_of_file_with_no_new_chunk_and_overwrites_not
 }
 
 #[test]
+fn commands_take_any_path_that_the_tree_or_the_snapshot_has() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(r#"names=($'odd \xff' 'padded ' 'back\slash' $'Icon\r')
+        for name in "${names[@]}"; do mkdir "mnt/0/$name"; echo kept > "mnt/0/$name/$name"; done
+        baton snapshot create monday
+        for name in "${names[@]}"; do
+            path=mnt/0/$name/$name; rm "$path"
+            baton restore "$path" --from monday; baton restore "$path" --from monday --to "/$name/old"
+            cmp "$path" "mnt/1/$name/old"; baton du "/$name"; baton quota set "/$name" --files 9
+        done
+        refused 'stray space' baton restore 'mnt/0/typo ' --from monday
+        refused 'stray space' baton restore "$path" --from monday --to 'mnt/0/new '
+        refused 'stray space' baton du 'mnt/0/typo '
+
+        deep=mnt/0/$(seq -s / 70); mkdir -p $deep; cp $(which baton) .
+        artist ./baton du $deep; artist ./baton explain $deep
+        baton snapshot mount monday then
+        refused 'mount of snapshots' baton explain then"#);
+}
+
+#[test]
 fn the_runbooks_nightly_backup_restores_into_an_empty_cluster() {
     let cluster = Cluster::up();
     let studio = Studio(&cluster);
