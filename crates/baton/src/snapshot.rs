@@ -168,11 +168,11 @@ pub fn advice(status: &Status) -> Option<String> {
         && pinned > usage.total / WARN_ABOVE_PINNED_SHARE;
     let warning = match lacks_room {
         true => "Disks are nearly full, so no snapshot is taken by the schedule, and scheduled \
-                 ones are dropped early to free space."
+                 ones are dropped early to free space, unless the schedule is off."
             .into(),
         false if is_dear => format!(
             "Space is running low, and snapshots keep {}. Once disks are nearly full, the oldest \
-             scheduled ones are dropped.",
+             scheduled ones are dropped, unless the schedule is off.",
             HumanBytes(pinned)
         ),
         false => return None,

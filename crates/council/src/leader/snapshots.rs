@@ -101,6 +101,10 @@ impl Leader {
         let since = self.host().now();
         loop {
             self.host().sleep(LOOK_EVERY).await;
+            // An operator turns it off to keep what there is, as after an accident.
+            if !self.council.state().map().schedule.is_on {
+                continue;
+            }
             let Summary { lacks_room, pinned, .. } = self.summarize_snapshots();
             if self.most_shards_are_cramped() {
                 // Nothing that any of them has can be deleted.
@@ -117,7 +121,7 @@ impl Leader {
     fn due(&self, tenure: Duration) -> Option<Command> {
         let (state, now) = (self.council.state(), self.host().wall_clock());
         let map = state.map();
-        let schedule = Some(map.schedule).filter(|it| it.is_on && !map.is_recovering())?;
+        let schedule = Some(map.schedule).filter(|_| !map.is_recovering())?;
         let surplus = retention::surplus(&map.snapshots, &schedule);
         if !surplus.is_empty() {
             return Some(Command::DropSnapshots(surplus));

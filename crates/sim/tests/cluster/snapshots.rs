@@ -299,6 +299,30 @@ fn full_disks_cost_the_scheduled_snapshots_and_never_a_named_one() {
 }
 
 #[test]
+fn full_disks_cost_no_snapshot_while_the_schedule_is_off() {
+    // Large files fill the stores, and small ones the shards.
+    for (capacity, size) in [(120 << 20, 1 << 20), (64 << 20, 10_000)] {
+        play_once(0, async |stage| {
+            stage.a.put(ROOT, &name("scene"), 0, big(1)).await.unwrap();
+            stage.until(|status| status.snapshots.scheduled == 1).await;
+            stage.a.remove(ROOT, &name("scene"), false).await.unwrap();
+            stage.ask(SetSchedule(Schedule { is_on: false, ..Schedule::default() })).await.unwrap();
+            for node in (0..5).map(NodeId) {
+                stage.world.set_disk_faults(node, DiskFaults { capacity, ..Default::default() });
+            }
+            let mut next = 0;
+            while stage.a.put(ROOT, &name(&next.to_string()), 0, vec![7; size].into()).await.is_ok()
+            {
+                next += 1;
+            }
+            stage.within(10 * SECOND, stage.until(|status| status.snapshots.lacks_room)).await;
+            stage.world.sleep(MINUTE).await;
+            assert_eq!(stage.status().await.snapshots.scheduled, 1);
+        });
+    }
+}
+
+#[test]
 fn shards_with_no_room_for_old_versions_delete_only_what_no_named_snapshot_has() {
     play_once(0, async |stage| {
         let small = bytes::Bytes::from(vec![1; 10_000]);
