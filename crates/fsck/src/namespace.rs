@@ -18,6 +18,8 @@ struct Inode {
     nlink: u32,
     parent: Ino,
     version: u64,
+    /// A refounding leaves only a half-filled clone so. With a name, the rest would read as zeros.
+    is_unnamed_clone: bool,
 }
 
 pub struct Link {
@@ -66,14 +68,16 @@ impl Namespace {
 
     pub fn add(&mut self, record: Record) {
         match record {
-            Record::Inode(Attr { ino, kind, nlink, parent, version, .. }) => {
+            Record::Inode(attr @ Attr { ino, kind, nlink, parent, version, .. }) => {
                 match (nlink, kind) {
                     (0, _) => self.census.orphans += 1,
                     (_, Kind::Dir) => self.census.directories += 1,
                     _ => self.census.files += 1,
                 }
                 if self.keeps(ino, kind) {
-                    self.inodes.insert(ino, Inode { kind, nlink, parent, version });
+                    let is_unnamed_clone = attr.is_unnamed_clone();
+                    self.inodes
+                        .insert(ino, Inode { kind, nlink, parent, version, is_unnamed_clone });
                 }
             }
             Record::Name { dir, name, entry: Entry { ino, kind } } if self.keeps(ino, kind) => {
@@ -117,13 +121,18 @@ impl Namespace {
                 flaws.insert(Flaw::LinkCount { ino, version, recorded, counted });
             }
         }
-        let gone = self.with_extents.iter().filter(|ino| !self.inodes.contains_key(ino));
+        let gone = self
+            .with_extents
+            .iter()
+            .filter(|ino| !self.inodes.contains_key(ino) && !self.pending.contains(ino));
         flaws.extend(gone.map(|&ino| Flaw::StrayExtents { ino }));
         flaws
     }
 
     pub fn is_sound(&self, ino: Ino, link: &Link) -> bool {
-        self.inodes.get(&ino).is_some_and(|inode| inode.kind == link.kind)
+        self.inodes
+            .get(&ino)
+            .is_some_and(|inode| inode.kind == link.kind && !inode.is_unnamed_clone)
             && self.is_live_directory(link.dir)
     }
 
@@ -151,6 +160,7 @@ impl Namespace {
     fn count(&self, ino: Ino, inode: &Inode) -> u32 {
         let names = self.links_to(ino).len() as u32 + u32::from(ino == Ino::ROOT);
         match inode.kind {
+            _ if inode.is_unnamed_clone => 0,
             Kind::Dir if names > 0 => names + 1 + self.subdirectories(ino),
             _ => names,
         }

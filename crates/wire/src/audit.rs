@@ -45,7 +45,8 @@ pub enum Record {
         skip: u32,
         len: u32,
     },
-    /// A transaction that is prepared here may yet change this inode, or a name of it.
+    /// A transaction that is prepared here may yet change this inode, or a name of it. Or the inode is
+    /// gone, and its extents are being reclaimed.
     Pending(Ino),
     /// As `Chunk`, for an extent that only snapshots have.
     Pinned {

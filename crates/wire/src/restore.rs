@@ -8,9 +8,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Errno, Ino, call,
-    fs::{Entry, Name, Timestamp},
+    fs::{Attr, Entry, Name, Timestamp},
     shard::Refusal,
 };
+
+/// A clone has this version until it is given a name.
+pub const FIRST_VERSION: u64 = 1;
+
+impl Attr {
+    /// Any other orphan has had a name, and so has a later version.
+    pub fn is_unnamed_clone(&self) -> bool {
+        (self.nlink, self.version) == (0, FIRST_VERSION)
+    }
+}
 
 /// Makes a clone, or gives the `clone` of an earlier reply more of its extents.
 #[derive(Clone, Debug, Serialize, Deserialize)]

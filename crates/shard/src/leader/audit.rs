@@ -20,6 +20,7 @@ use crate::state::{
     inode::{Inode, Writer},
     intents::Intent,
     locks::Waiter,
+    reclaim::REAP_MAX,
     records::{Key, Space},
 };
 
@@ -42,14 +43,19 @@ impl Leader {
             })
         } else if Space::Extent.contains(after) {
             let records = self.records();
-            let is_only_past = |ino| !records.has(Space::Inode.of(ino)) && records.has_past(ino);
-            self.page(Space::Extent, after, Some(Space::Version), |ino, data: Data| match data {
-                // A full shard leaves these where they are.
-                Data::Chunk { chunk, skip, len } if is_only_past(ino) => {
-                    Some(Record::Pinned { ino, chunk, skip, len })
+            // Reclaiming begins with the inode, and goes by the order of the queue.
+            let next_due = records.orphans((0, Ino(0)), u64::MAX, REAP_MAX);
+            let is_due = |ino| records.is_queued((0, ino)) || next_due.iter().any(|it| it.1 == ino);
+            self.page(Space::Extent, after, Some(Space::Version), |ino, data: Data| {
+                let Data::Chunk { chunk, skip, len } = data else { return Vec::new() };
+                let (is_gone, named) =
+                    (!records.has(Space::Inode.of(ino)), Record::Chunk { ino, chunk, skip, len });
+                match is_gone {
+                    // A full shard leaves these where they are.
+                    true if records.has_past(ino) => vec![Record::Pinned { ino, chunk, skip, len }],
+                    true if is_due(ino) => vec![named, Record::Pending(ino)],
+                    _ => vec![named],
                 }
-                Data::Chunk { chunk, skip, len } => Some(Record::Chunk { ino, chunk, skip, len }),
-                Data::Inline(_) => None,
             })
         } else if Space::Version.contains(after) {
             let (found, last) = self.records().past_data(after, PAGE_RECORDS);

@@ -120,7 +120,7 @@ impl Leader {
         let (sessions, born_from) = self.possible_users();
         let is_suspect = |inode: Inode| {
             inode.attr.kind == Kind::File
-                && !inode.is_unnamed_clone()
+                && !inode.attr.is_unnamed_clone()
                 && self.records().writer(&inode).is_none()
         };
         let inos: Vec<_> = orphans

@@ -16,7 +16,7 @@ use crate::{
         Command,
         change::Sighting,
         draft::Stall,
-        intents::{self, Prepare},
+        intents::{self, Intent, Prepare, TxnId},
         links,
         steps::Step,
     },
@@ -141,15 +141,26 @@ impl Leader {
     /// coordinators may have lost their leaders, or a prepare may have come after its abort.
     pub(super) async fn resolve_intents(self: &Rc<Self>, through: u64) {
         let old = self.records().intents().filter(|(_, intent)| intent.vote.index <= through);
-        let resolve = async |(txn, _)| {
+        let resolve = async |(txn, intent): (TxnId, Intent)| {
             let ask = Resolve { txn, participant: self.shard };
             if let Fate::Decided { commit, expiry } =
                 self.call_shard(txn.coordinator, &ask, PEER_PATIENCE).await?
             {
+                let commit =
+                    commit.or(self.may_be_in_use(txn, &intent).then_some(intent.vote.index));
                 self.clone().finish(Finish { shard: self.shard, txn, commit, expiry }).await?;
             }
             Ok::<_, Refusal>(())
         };
         join_all(old.map(resolve)).await;
+    }
+
+    /// A refounded coordinator may have forgotten that it committed a new directory. That is kept
+    /// without a name, which the repair gives it. Its files show as much if our map is late.
+    fn may_be_in_use(&self, txn: TxnId, intent: &Intent) -> bool {
+        let map = self.map.get();
+        let origin = map.shards.get(&txn.coordinator).and_then(|it| it.seats.origin.as_ref());
+        let dir = intent.newborn().and_then(|ino| self.records().inode(ino));
+        dir.is_some_and(|dir| dir.parts > 0 || origin.is_some_and(|it| it.term > txn.term))
     }
 }

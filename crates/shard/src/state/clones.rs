@@ -5,7 +5,7 @@
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Caller, Kind, Piece, Timestamp},
-    restore::{Graft, Source},
+    restore::{FIRST_VERSION, Graft, Source},
     shard::Detail,
     snapshot::Part,
 };
@@ -21,7 +21,6 @@ use super::{
     steps::Step,
 };
 
-const FIRST_VERSION: u64 = 1;
 const WHOLE: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,13 +42,8 @@ pub struct Grafting {
 }
 
 impl Inode {
-    /// Any other orphan has had a name, and so has a later version.
-    pub fn is_unnamed_clone(&self) -> bool {
-        (self.attr.nlink, self.attr.version) == (0, FIRST_VERSION)
-    }
-
     pub fn lacks_extents(&self) -> bool {
-        self.is_unnamed_clone() && self.tail != WHOLE
+        self.attr.is_unnamed_clone() && self.tail != WHOLE
     }
 }
 

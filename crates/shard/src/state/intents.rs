@@ -83,6 +83,11 @@ pub struct Intent {
 }
 
 impl Intent {
+    /// The directory that it has made, which may be in use already.
+    pub fn newborn(&self) -> Option<Ino> {
+        self.vote.outcome.ok()?.filter(|_| is_birth(&self.steps)).map(|attr| attr.ino)
+    }
+
     /// The inodes that it has made or will change, and those that it will name or unname.
     pub fn inodes(&self) -> impl Iterator<Item = Ino> {
         let named = self.steps.iter().flat_map(|step| match step {

@@ -114,7 +114,7 @@ pub fn reap_some(draft: &mut Draft, orphans: &[(u64, Ino)]) {
 /// Reclaims one orphan, or as much of it as the budget allows. Gives what that cost.
 fn reclaim(draft: &mut Draft, queued_at: u64, ino: Ino, budget: usize) -> usize {
     // Another shard may have decided to give it a name.
-    if draft.load(ino).is_ok_and(|inode| inode.claimed && inode.is_unnamed_clone()) {
+    if draft.load(ino).is_ok_and(|inode| inode.claimed && inode.attr.is_unnamed_clone()) {
         let _was_just_loaded = enqueue_orphan(draft, ino);
         return 1;
     }

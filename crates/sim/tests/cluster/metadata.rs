@@ -10,7 +10,7 @@ use baton_wire::{
 };
 use baton_world::DiskFaults;
 
-use crate::script::{MINUTE, ROOT, SECOND, Stage, big, play_damaging};
+use crate::script::{MINUTE, ROOT, SECOND, Stage, big, play_damaging, play_once};
 
 const DIRS: [&str; 2] = ["shard", "council/log"];
 
@@ -184,5 +184,27 @@ fn fsck_reports_a_replica_that_differs() {
         assert!(
             matches!(problems[..], [Problem::ReplicasDiffer { shard, .. }] if shard == ROOT.shard())
         );
+    });
+}
+
+#[test]
+fn fsck_finds_nothing_wrong_while_a_file_of_many_pieces_is_being_reclaimed() {
+    play_once(0, async |stage| {
+        let (ino, handle) = stage.a.create(ROOT, &name("f"), 0).await.unwrap();
+        for piece in 0..20_000 {
+            stage.a.write(ino, handle, 16 * piece, vec![1; 8].into()).await.unwrap();
+        }
+        stage.a.write(ino, handle, 1 << 20, big(1)).await.unwrap();
+        stage.a.close(handle).await.unwrap();
+        // Each step of the reclaiming waits for a sync.
+        for node in stage.nodes() {
+            let latency = SECOND / 5..SECOND / 5;
+            stage.world.set_disk_faults(node, DiskFaults { latency, ..DiskFaults::default() });
+        }
+        stage.a.remove(ROOT, &name("f"), false).await.unwrap();
+        stage.world.sleep(8 * SECOND).await;
+        let report = stage.fsck(&Default::default()).await.unwrap();
+        assert!(report.orphans == 0 && report.chunks > 0, "it is not being reclaimed");
+        assert_eq!(report.problems, []);
     });
 }

@@ -1,6 +1,7 @@
 //! `baton recover` and `fsck --repair`, after more disks are destroyed than a group can bear.
 
 mod halfway;
+mod leftovers;
 mod policy;
 mod returns;
 mod versions;
