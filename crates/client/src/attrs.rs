@@ -169,7 +169,11 @@ impl Client {
     /// mounts' kernels.
     pub async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<(Attr, Unsettled)> {
         let (file, gives_away) = (self.file(ino), self.may_give_away(ino, &set));
+        let empties = set.size == Some(0);
         let answer = self.change_content(ino, None, Change::SetAttr { ino, set }).await?;
+        if empties {
+            self.forgive_losses(ino);
+        }
         if gives_away {
             self.push_owner(view_of(&answer, ino)?).await;
         }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Client, Hold, OpenHandle, Result, buffer::Buffer, closing::Closing, dating::Dater,
-    handoff::LockCalls, locks::HeldLocks, read_ahead::ReadAhead, request::view_of,
+    handoff::LockCalls, locks::HeldLocks, losses::Losses, read_ahead::ReadAhead, request::view_of,
     watch::Freshness,
 };
 
@@ -49,10 +49,7 @@ pub(crate) struct Files {
     pub(crate) next_announcement: Time,
     /// The size of `by_ino` at which its dead entries are next cleared out.
     tidy_at: usize,
-    /// The files that have lost buffered writes without any `fsync` or `close` having said so.
-    untold: Map<Ino, Errno>,
-    /// How often any file has lost writes, and why one last did.
-    losses: Option<(u64, Errno)>,
+    pub(crate) losses: Losses,
     /// The handles through which a lock had been taken that was then lost.
     pub(crate) lost_locks: Map<Handle, Ino>,
 }
@@ -100,7 +97,7 @@ pub(crate) struct File {
     pub(crate) lock_calls: RefCell<LockCalls>,
     pub(crate) writers: Cell<usize>,
     /// How often buffered data has been lost, and why it last was.
-    losses: Cell<(u64, Errno)>,
+    pub(crate) losses: Cell<(u64, Errno)>,
     /// Rises whenever some of the buffer has been stored or committed, or has moved up in line.
     pub(crate) progress: Cell<u64>,
     /// Notified when the buffer changes, when a closed handle has dropped its locks, and when a lock call ends.
@@ -112,7 +109,7 @@ pub(crate) struct Open {
     pub(crate) file: Rc<File>,
     pub(crate) access: Access,
     /// Those that came before the open, or that `fsync` has reported on a read-only handle.
-    losses_before: Cell<u64>,
+    pub(crate) losses_before: Cell<u64>,
     fenced: Cell<bool>,
     pub(crate) appends: Cell<u32>,
     pub(crate) has_written: Cell<bool>,
@@ -129,11 +126,11 @@ impl Open {
     /// A handle whose writes or locks may have been lost fails for good, so that no later call on
     /// it can suggest otherwise.
     pub(crate) fn check(&self) -> Result<()> {
-        let (error, why) = match self.file.losses.get() {
+        let (error, why) = match self.unseen_loss() {
             _ if self.fenced.get() => {
                 (Errno::IO, "this node lost its lease, or crashed, while the file was open")
             }
-            (losses, cause) if self.access.write && losses > self.losses_before.get() => {
+            Some(cause) if self.access.write => {
                 (cause, "writes to the file have been lost since it was opened")
             }
             _ => return Ok(()),
@@ -182,11 +179,12 @@ impl Files {
         Handle(self.last_handle)
     }
 
-    pub(crate) fn reopen(&mut self, file: Rc<File>, open: OpenHandle) {
+    pub(crate) fn reopen(&mut self, file: Rc<File>, open: OpenHandle, unseen: Option<Errno>) {
         if open.access.write {
             file.inherit_unsettled();
         }
         self.insert(open.handle, file, open.access);
+        self.handles[&open.handle].inherit_loss(unseen);
         if open.has_failed {
             self.handles[&open.handle].fence(open.handle);
         }
@@ -202,15 +200,24 @@ impl Files {
         self.handles.insert(handle, Rc::new(open));
     }
 
-    pub(crate) fn open_handles(&self) -> Vec<OpenHandle> {
+    /// A writer that has only lost writes counts as fenced, unless those are `listed_apart`.
+    pub(crate) fn open_handles(&self, listed_apart: bool) -> Vec<OpenHandle> {
         let describe = |(&handle, open): (_, &Rc<Open>)| OpenHandle {
             handle,
             ino: open.file.ino,
             access: open.access,
-            has_failed: open.check().is_err(),
+            has_failed: open.fenced.get()
+                || !listed_apart && open.access.write && open.unseen_loss().is_some(),
             has_lost_lock: self.lost_locks.contains_key(&handle),
         };
         self.handles.iter().map(describe).collect()
+    }
+
+    /// The handles whose `fsync` would fail for a loss, their files, and the errors.
+    pub(crate) fn unseen_losses(&self) -> impl Iterator<Item = (Handle, Ino, Errno)> {
+        self.handles
+            .iter()
+            .filter_map(|(handle, it)| Some((*handle, it.file.ino, it.unseen_loss()?)))
     }
 
     pub(crate) fn file_of(&self, handle: Handle) -> Option<Rc<File>> {
@@ -250,43 +257,10 @@ impl Files {
     pub(crate) fn lose_buffer(&mut self, file: &File, cause: Errno) -> bool {
         let had_writes = file.buffer.take().is_some_and(|buffer| buffer.unsaved().is_some());
         if had_writes {
-            self.note_loss(file, cause);
+            self.losses.note(file, cause);
         }
         file.changed.notify();
         had_writes
-    }
-
-    /// The handles that are open for writing fail from now on.
-    fn note_loss(&mut self, file: &File, cause: Errno) {
-        file.losses.set((file.losses.get().0 + 1, cause));
-        self.untold.insert(file.ino, cause);
-        self.losses = Some((self.losses.map_or(0, |(losses, _)| losses) + 1, cause));
-    }
-
-    /// As on Linux, a loss is reported once by `fsync` on each handle that was open at the time.
-    /// If nobody has been told, it is reported on one that was opened later.
-    fn report_loss(&mut self, open: &Open) -> Result<()> {
-        let (losses, cause) = open.file.losses.get();
-        let is_news = !open.access.write && open.losses_before.replace(losses) < losses;
-        let untold = self.untold.remove(&open.file.ino);
-        open.check()?;
-        let Some(cause) = untold.or(is_news.then_some(cause)) else { return Ok(()) };
-        tracing::warn!(ino = %open.file.ino, %cause, "fsync fails: earlier writes were lost");
-        Err(cause)
-    }
-
-    /// The losses that some `fsync` has yet to report.
-    pub(crate) fn untold_losses(&self) -> Vec<(Ino, Errno)> {
-        let unseen = self.handles.values().filter_map(|open| {
-            let (losses, cause) = open.file.losses.get();
-            let is_news = !open.access.write && open.losses_before.get() < losses;
-            is_news.then_some((open.file.ino, cause))
-        });
-        self.untold.iter().map(|(ino, cause)| (*ino, *cause)).chain(unseen).collect()
-    }
-
-    pub(crate) fn inherit_losses(&mut self, losses: Vec<(Ino, Errno)>) {
-        self.untold.extend(losses);
     }
 }
 
@@ -366,14 +340,6 @@ impl Client {
         })
     }
 
-    /// Writes that a program takes for done have been dropped before they reached the buffer.
-    pub fn lose_writes(&self, ino: Ino, cause: Errno) {
-        let file = self.file(ino);
-        self.0.files.borrow_mut().note_loss(&file, cause);
-        self.0.kernel.changed(ino);
-        self.0.kernel.dropped_writes(ino);
-    }
-
     /// Opening to read waits for another node's buffered writes. A writer waits at its first write.
     pub async fn open(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
         self.open_by(ino, access, (!access.write).then_some(FIRST_READ)).await
@@ -418,7 +384,9 @@ impl Client {
     /// can show anything older. What another node has lost with its write token is not reported.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
         let has_had_token = self.give_back_at_first_sync(handle);
-        let file = self.save(handle).await?;
+        let open = self.save(handle).await?;
+        self.0.files.borrow_mut().losses.report(&open)?;
+        let file = open.file.clone();
         if has_had_token {
             return self.settle(&file).await;
         }
@@ -458,10 +426,9 @@ impl Client {
         Ok(view.attr.content_version)
     }
 
-    /// As [`Self::sync`], for this mount's own changes only.
+    /// As [`Self::sync`], for this mount's own changes only. It fails only for a loss of this handle's.
     pub async fn sync_own(&self, handle: Handle) -> Result<()> {
-        let file = self.save(handle).await?;
-        self.settle(&file).await
+        self.sync_piece(handle, false).await
     }
 
     /// The same after one piece of a write. If another is sure to follow, the settling is left to that.
@@ -469,19 +436,21 @@ impl Client {
     /// Otherwise the call may be keeping the token in case one does. A refresh that needs it, which takes a
     /// truncation just before, ends once the call has lost it for sending nothing more.
     pub async fn sync_piece(&self, handle: Handle, has_sequel: bool) -> Result<()> {
-        let file = self.save(handle).await?;
-        if has_sequel { Ok(()) } else { self.settle(&file).await }
+        let open = self.save(handle).await?;
+        open.check()?;
+        if has_sequel { Ok(()) } else { self.settle(&open.file).await }
     }
 
-    async fn save(&self, handle: Handle) -> Result<Rc<File>> {
+    /// Waits until the file's writes have been committed, or lost.
+    async fn save(&self, handle: Handle) -> Result<Rc<Open>> {
         let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
         if open.check().is_ok() {
             self.drain(&open.file).await?;
         }
-        self.0.files.borrow_mut().report_loss(&open).map(|()| open.file.clone())
+        Ok(open)
     }
 
-    /// `syncfs`: [`Self::sync_own`] for every file. It fails for as long as some loss has not been reported.
+    /// `syncfs`: [`Self::sync_own`] for every file. It fails once after any loss.
     pub async fn sync_all(&self) -> Result<()> {
         let files = self.0.files.borrow().all();
         let sync = async |file| {
@@ -489,12 +458,7 @@ impl Client {
             self.settle(file).await
         };
         futures::future::try_join_all(files.iter().map(sync)).await?;
-        self.0.files.borrow().untold.values().next().map_or(Ok(()), |cause| Err(*cause))
-    }
-
-    /// How often any file has lost writes, and why one last did.
-    pub fn losses(&self) -> (u64, Errno) {
-        self.0.files.borrow().losses.unwrap_or((0, Errno::IO))
+        self.0.files.borrow_mut().losses.owed_to_syncfs.take().map_or(Ok(()), Err)
     }
 
     /// `close`, of any descriptor: makes the writes durable, drops the owner's range locks, and
@@ -511,11 +475,7 @@ impl Client {
             saved = self.drain(file).await;
         }
         self.unlock_at_close(file, lock_owner, saved).await?;
-        open.check().inspect_err(|_| {
-            if open.access.write {
-                self.0.files.borrow_mut().untold.remove(&file.ino);
-            }
-        })?;
+        open.check()?;
         if !open.access.write {
             return Ok(());
         }

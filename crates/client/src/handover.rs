@@ -5,8 +5,8 @@
 //! pause. The successor goes on with the same session and the next unused numbers, so no request
 //! or chunk name is used twice (I6), and locks keep their owners and their places in the queues.
 
-use baton_host::Map;
-use baton_wire::{Errno, Ino, SessionId, ShardId, fs::Lock};
+use baton_host::{Map, Set};
+use baton_wire::{Errno, Ino, Level, SessionId, ShardId, Since, fs::Lock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -24,9 +24,13 @@ pub struct Handover {
     locks: Vec<(Ino, HeldLocks)>,
     grants: Vec<(Ino, Grant)>,
     waiters: Vec<Waiter>,
+    /// Those that are owed to the next `fsync` of each file.
     losses: Vec<(Ino, Errno)>,
     /// An append may take the kernel's size before the handover, and be served after it.
     missed_ends: Vec<(Ino, u64)>,
+    /// The losses that are owed to single handles. Without this, each in `losses` is owed to every reader of its file.
+    #[serde(with = "Since::<8>")]
+    unseen_losses: Option<Map<Handle, Errno>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -41,9 +45,9 @@ pub struct OpenHandle {
 }
 
 /// What a file stands to lose if the daemon crashes, or has lost already.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Stake {
-    /// Its handles that are open for writing would fail.
+    /// Its handles that are open for writing would fail, and `fsync` would once on the others.
     Writes,
     /// All of its handles would, and every writer on the mount: the lock may guard any file.
     Locks,
@@ -51,8 +55,13 @@ pub enum Stake {
 
 impl Handover {
     /// The successor will start a new session, and so end the old one.
-    pub fn after_crash(handles: Vec<OpenHandle>, lost: &Map<Ino, Stake>, last_handle: u64) -> Self {
-        let losses = lost.keys().map(|ino| (*ino, Errno::IO)).collect();
+    pub fn after_crash(
+        handles: Vec<OpenHandle>,
+        lost: &Set<(Ino, Stake)>,
+        last_handle: u64,
+    ) -> Self {
+        let written = lost.iter().filter(|(_, stake)| *stake == Stake::Writes);
+        let losses = written.map(|(ino, _)| (*ino, Errno::IO)).collect();
         Self { handles, losses, last_handle, ..Self::default() }
     }
 }
@@ -102,20 +111,17 @@ impl Client {
         self.0.files.borrow().file_of(handle).map(|file| file.ino)
     }
 
-    pub fn stakes(&self) -> Map<Ino, Stake> {
+    pub fn stakes(&self) -> Set<(Ino, Stake)> {
         let files = self.0.files.borrow();
-        let failed = files.open_handles().into_iter().filter(|open| open.has_failed);
-        let failed = failed
-            .map(|open| (open.ino, if open.has_lost_lock { Stake::Locks } else { Stake::Writes }));
-        let untold = files.untold_losses().into_iter().map(|(ino, _)| (ino, Stake::Writes));
-        let held = files.all().into_iter().filter_map(|file| {
-            let is_unsaved = file.buffer.borrow().as_ref().is_some_and(|it| it.unsaved().is_some());
-            let locks = (!file.locks.borrow().is_empty()).then_some(Stake::Locks);
-            Some((file.ino, locks.or(is_unsaved.then_some(Stake::Writes))?))
-        });
-        let mut stakes = Map::default();
-        for (ino, stake) in failed.chain(untold).chain(held) {
-            stakes.entry(ino).and_modify(|known| *known = stake.max(*known)).or_insert(stake);
+        let fenced = files.open_handles(true).into_iter().filter(|open| open.has_failed);
+        let mut stakes: Set<_> = fenced
+            .map(|open| (open.ino, if open.has_lost_lock { Stake::Locks } else { Stake::Writes }))
+            .collect();
+        stakes.extend(files.losses.untold.keys().map(|ino| (*ino, Stake::Writes)));
+        stakes.extend(files.unseen_losses().map(|(_, ino, _)| (ino, Stake::Writes)));
+        for file in files.all() {
+            stakes.extend(file.has_unsaved_writes().then_some((file.ino, Stake::Writes)));
+            stakes.extend((!file.locks.borrow().is_empty()).then_some((file.ino, Stake::Locks)));
         }
         stakes
     }
@@ -131,15 +137,21 @@ impl Client {
     pub fn hand_over(&self) -> Handover {
         let (files, channels) = (self.0.files.borrow(), self.0.channels.borrow());
         let locks = files.all().into_iter().map(|file| (file.ino, file.locks.borrow().clone()));
+        let by_handle = self.0.host.level().get() >= Level(8);
+        let untold = files.losses.untold.iter().map(|(ino, cause)| (*ino, *cause));
+        let folded =
+            files.unseen_losses().filter(|_| !by_handle).map(|(_, ino, cause)| (ino, cause));
+        let unseen = files.unseen_losses().map(|(handle, _, cause)| (handle, cause));
         Handover {
             session: self.session_id(),
             next_changes: channels.iter().map(|(shard, it)| (*shard, it.next_seq())).collect(),
             next_chunk: self.0.chunks.next_number(),
             last_handle: files.last_handle,
-            handles: files.open_handles(),
+            handles: files.open_handles(by_handle),
             locks: locks.collect(),
             grants: files.all().iter().filter_map(|it| Some((it.ino, it.last_grant()?))).collect(),
-            losses: files.untold_losses(),
+            losses: untold.chain(folded).collect(),
+            unseen_losses: by_handle.then(|| unseen.collect()),
             missed_ends: files
                 .all()
                 .iter()
@@ -152,16 +164,21 @@ impl Client {
     /// Call it straight after [`Self::start`], before any task has run: a census must not find
     /// the files closed.
     pub fn take_over(&self, from: Handover) {
+        let untold = Map::from_iter(from.losses);
         for open in from.handles {
+            let unseen = match &from.unseen_losses {
+                Some(unseen) => unseen.get(&open.handle),
+                None => untold.get(&open.ino).filter(|_| !open.access.write),
+            };
             let file = self.file(open.ino);
-            self.0.files.borrow_mut().reopen(file, open);
+            self.0.files.borrow_mut().reopen(file, open, unseen.copied());
         }
         from.grants.into_iter().for_each(|(ino, grant)| self.file(ino).inherit_grant(grant));
         for (ino, end) in from.missed_ends {
             self.file(ino).closing.set(Closing::Missed(end));
         }
         self.0.files.borrow_mut().last_handle = from.last_handle;
-        self.0.files.borrow_mut().inherit_losses(from.losses);
+        self.0.files.borrow_mut().losses.untold = untold;
         // The predecessor's last keep-alives may be old.
         self.send_keep_alives();
 

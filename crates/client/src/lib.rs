@@ -10,6 +10,7 @@
 //! | a request to a shard, and its retries | `request`, `detour`, `doubt`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
 //! | a write, from the call to three disks | `write`, `room`, `buffer`, `commit` |
+//! | who is told of a write that was lost | `losses` |
 //! | mapped files, here and on other mounts | `claim`, `patch`, `watch` |
 //! | a restart of the daemon under open files | `handover` |
 
@@ -33,6 +34,7 @@ mod kernel;
 mod line;
 mod listing;
 mod locks;
+mod losses;
 mod names;
 mod patch;
 mod patience;
@@ -177,6 +179,7 @@ impl Client {
         client.spawn(Self::keep_session);
         client.spawn(Self::return_idle_tokens);
         client.spawn(Self::keep_orphans_alive);
+        client.spawn(Self::forgive_deleted_files);
         client.spawn(|client| async move { client.0.chunks.keep_prefetching(&client).await });
         client
     }

@@ -75,9 +75,7 @@ impl Caches {
     /// Call it with no await between the client's taking the write or the lock and this.
     pub fn raise_stake(&self, ino: Ino, stake: Stake) {
         self.watch.borrow_mut().with_ledger(|ledger, pages| {
-            let mut stakes = self.stakes.borrow_mut();
-            if stakes.get(&ino) < Some(&stake) {
-                stakes.insert(ino, stake);
+            if self.stakes.borrow_mut().insert((ino, stake)) {
                 ledger.put(pages, Entry::Stake { ino, stake });
             }
         });
@@ -87,10 +85,10 @@ impl Caches {
     pub fn review_stakes(&self, client: &Client) {
         self.watch.borrow_mut().with_ledger(|ledger, pages| {
             let (now, mut stakes) = (client.stakes(), self.stakes.borrow_mut());
-            for (ino, stake) in stakes.drain().filter(|(ino, _)| !now.contains_key(ino)) {
+            now.iter().for_each(|&(ino, stake)| ledger.put(pages, Entry::Stake { ino, stake }));
+            for (ino, stake) in stakes.drain().filter(|it| !now.contains(it)) {
                 ledger.erase(pages, Entry::Stake { ino, stake });
             }
-            now.iter().for_each(|(&ino, &stake)| ledger.put(pages, Entry::Stake { ino, stake }));
             *stakes = now;
         });
     }

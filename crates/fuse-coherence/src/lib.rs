@@ -103,7 +103,7 @@ pub struct Caches {
     /// The threads that were in a call when the last daemon crashed, and have changed no name since.
     callers: RefCell<Set<u32>>,
     /// What the ledger says that files have to lose.
-    stakes: RefCell<Map<Ino, Stake>>,
+    stakes: RefCell<Set<(Ino, Stake)>>,
     /// Orders this mount's own changes against its fetches of attributes.
     clock: Cell<Tick>,
     /// Notified when a purge, an eviction or a settlement ends.

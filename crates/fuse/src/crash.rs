@@ -19,7 +19,7 @@ use baton_fuse_sys::{
     device::Device,
     stack::{self, Progress},
 };
-use baton_host::{Map, Time};
+use baton_host::{Map, Set, Time};
 use baton_wire::Ino;
 
 use crate::{
@@ -43,24 +43,24 @@ pub fn salvage(
         Entry::Stake { ino, stake } => Some((ino, stake)),
         _ => None,
     };
-    let mut stakes: Map<Ino, Stake> = entries.iter().filter_map(stake).collect();
+    let mut stakes: Set<(Ino, Stake)> = entries.iter().filter_map(stake).collect();
     for entry in &entries {
         if let Entry::Handle { handle, ino, .. } = entry
             && queue.lost_pages.contains(handle)
         {
-            stakes.entry(*ino).or_insert(Stake::Writes);
+            stakes.insert((*ino, Stake::Writes));
         }
     }
-    let has_lost_locks = stakes.values().any(|stake| *stake == Stake::Locks);
+    let has_lost_locks = stakes.iter().any(|(_, stake)| *stake == Stake::Locks);
 
     let (mut files, mut handles) = (Map::<u64, OpenFile>::default(), Vec::new());
     for entry in &entries {
         if let Entry::Handle { handle, ino, file } = *entry {
             let access = file.flags().access();
-            let was_locked = stakes.get(&ino) == Some(&Stake::Locks);
+            let was_locked = stakes.contains(&(ino, Stake::Locks));
             let has_lost_lock = was_locked && file.has_locked;
-            let has_failed =
-                was_locked || access.write && (has_lost_locks || stakes.contains_key(&ino));
+            let has_failed = was_locked
+                || access.write && (has_lost_locks || stakes.contains(&(ino, Stake::Writes)));
             handles.push(OpenHandle {
                 handle: Handle(handle),
                 ino,

@@ -25,7 +25,7 @@ use baton_fuse_sys::{
 };
 use baton_host::Set;
 pub use claim::Claim;
-pub use estate::Estate;
+pub use estate::{Estate, create_estates, estates};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{Advice, Mode, OFlags, fadvise},
@@ -57,6 +57,11 @@ impl Owner {
             xxh3_64_with_seed(data_dir.as_os_str().as_encoded_bytes(), namespace.ino())
         });
         Self([certificate, home].map(|node| xxh3_64_with_seed(&place, node)))
+    }
+
+    /// The one of its names that no node of another cluster can have.
+    pub fn by_certificate(self) -> u64 {
+        self.0[0]
     }
 }
 

@@ -12,6 +12,7 @@
 //! - `life` is how that begins and ends, and `handover` what one daemon leaves to the next.
 //! - `crash` makes up for a handover that was never written.
 //! - `dead_mounts` deals with the programs that still use a mount which no daemon has taken over.
+//! - `debts` tells the next mount which files have lost writes with this one.
 //! - `snapshots` is a second, read-only mount, which needs no coherence.
 //! - `supervisor` is a second process, which shuts the gate and drops mapped pages when this one goes
 //!   silent, and keeps the mount between two daemons.
@@ -21,6 +22,7 @@
 mod barrier;
 mod crash;
 mod dead_mounts;
+mod debts;
 mod descent;
 mod follow;
 mod handover;

@@ -33,6 +33,7 @@ use rustix::process::{getegid, geteuid};
 
 use crate::{
     dead_mounts::{self, Estate, Owner},
+    debts::Debts,
     descent,
     handover::Handover,
     link::Link,
@@ -111,6 +112,7 @@ pub async fn serve(
     let mountpoint = mount::resolve(&options.mountpoint)?;
     let estate = Estate::last_of(options.owner(&mountpoint));
     descent::watch(estate.and_then(|it| it.births()).as_deref());
+    let debts = Debts::of(options.owner(&mountpoint).by_certificate())?;
     let Options { only_inherit, on_mounted, .. } = options;
     let (snapshots, restrictions) = (options.snapshots.take(), options.restrictions);
     let deposited = std::mem::take(&mut options.deposited);
@@ -123,7 +125,7 @@ pub async fn serve(
     }
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
-    let makings = Makings { host, client, link, mountpoint, options, gate };
+    let makings = Makings { host, client, link, mountpoint, options, gate, debts };
     let mount = match inherited {
         Some(inheritance) => makings.take_over(inheritance).await?,
         None if only_inherit => return Err(io::Error::other("the mount has gone")),
@@ -207,6 +209,7 @@ struct Makings {
     options: Options,
     /// For a mount that has none yet.
     gate: Option<Gate>,
+    debts: Debts,
 }
 
 impl Makings {
@@ -235,9 +238,11 @@ impl Makings {
         let features = connection.probe(features);
         let caches = Rc::new(self.new_caches(&connection, features, Kept::default())?);
         self.link.attach(&caches);
-        caches.validate_ledger();
         tracing::info!(mountpoint = %self.mountpoint.display(), ?features, "mounted");
-        self.into_mount(connection, caches)
+        let mount = self.into_mount(connection, caches)?;
+        mount.filesystem.inherit_debts();
+        mount.caches.validate_ledger();
+        Ok(mount)
     }
 
     /// All is in place before the first await, and so before any task of the client has run.
@@ -300,12 +305,13 @@ impl Makings {
     }
 
     fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> io::Result<Mount> {
-        let Self { client, link, mountpoint, options, gate, .. } = self;
+        let Self { client, link, mountpoint, options, gate, debts, .. } = self;
         let stack = mount::connections_at(&mountpoint)?;
         let owner = options.owner(&mountpoint);
         let holders = Holders::new(&stack, owner, connection.device());
         let gatekeeper = Gatekeeper::start(&caches, gate)?;
-        let filesystem = Filesystem::new(client.clone(), caches.clone(), holders, gatekeeper);
+        let filesystem =
+            Filesystem::new(client.clone(), caches.clone(), holders, gatekeeper, debts);
         filesystem.start_witness(options.is_trial)?;
         link.attach_filesystem(&filesystem);
         let session =
@@ -341,6 +347,7 @@ impl Mount {
             match race(serving, next(&mut orders)).await {
                 Either::Left(unmounted) => {
                     self.leave(false).await;
+                    self.filesystem.leave_debts();
                     return unmounted;
                 }
                 Either::Right(Order::Ping(done)) => drop(done.send(Ok(()))),
@@ -353,10 +360,12 @@ impl Mount {
                 },
                 Either::Right(Order::Stop(done)) => {
                     self.stop().await;
+                    self.filesystem.leave_debts();
                     break done;
                 }
                 Either::Right(Order::Quit(done)) => {
                     self.caches.purge_last_pages().await;
+                    self.filesystem.leave_debts();
                     break done;
                 }
             }

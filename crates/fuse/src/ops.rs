@@ -5,6 +5,7 @@ mod attrs;
 mod births;
 mod cached_writes;
 mod create;
+mod debts;
 mod exchanges;
 mod fence;
 mod file_leases;
@@ -56,7 +57,7 @@ pub use orphans::vet_witness;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::{barrier::Barriers, supervisor::HOLD_APPENDS};
+use crate::{barrier::Barriers, debts::Debts, supervisor::HOLD_APPENDS};
 
 const COPIERS_MAX: usize = 8;
 
@@ -92,6 +93,7 @@ pub struct Filesystem {
     cached_writes: cached_writes::CachedWrites,
     flusher: flusher::Flusher,
     held_pages: held_pages::HeldPages,
+    debts: RefCell<Debts>,
     pub barriers: Rc<Barriers>,
     pub births: births::Births,
     pub holders: Holders,
@@ -111,6 +113,7 @@ impl Filesystem {
         caches: Rc<Caches>,
         holders: Holders,
         gatekeeper: Option<Gatekeeper>,
+        debts: Debts,
     ) -> Rc<Self> {
         let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
@@ -140,6 +143,7 @@ impl Filesystem {
             cached_writes: cached_writes::CachedWrites::default(),
             flusher: flusher::Flusher::default(),
             held_pages: held_pages::HeldPages::default(),
+            debts: debts.into(),
             births,
             holders,
         })
@@ -177,10 +181,12 @@ impl Filesystem {
                 self.uses.add(ino, *handle, file.flags());
                 self.caches.note_use(ino, file.flags().has(libc::O_APPEND));
                 self.caches.note_announced(ino, 0);
+                self.note_debt(ino);
             }
         }
         self.caches.inherit_writers();
         self.caches.review_stakes(&self.client);
+        self.review_debts();
         self.files.replace(from.files);
         self.listings.replace(from.listings);
         self.lock_ranges.replace(from.lock_ranges);
@@ -213,6 +219,7 @@ impl Filesystem {
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
+                filesystem.review_debts();
                 let is_open = |handle| filesystem.files.borrow().contains_key(&handle);
                 filesystem.holders.review(&filesystem.client, is_open);
             }
@@ -230,6 +237,10 @@ impl Filesystem {
         let (op, _retrieval) = self.admit_retrieval(&request, op);
         self.end_call_before(&request, &op);
         let locked = self.locked_by(&request, &op);
+        let may_save = matches!(
+            op,
+            Op::Write(..) | Op::Fsync { .. } | Op::Flush(_) | Op::Release { .. } | Op::SetAttr(_)
+        );
         if let Err(error) = self.within_fence(&request, op).await {
             self.caches.device.fail(request.unique, error);
             if error == Errno::STALE {
@@ -241,6 +252,9 @@ impl Filesystem {
                 tracing::warn!(pid = request.pid, ino = %request.ino, ?work, "a program was given EIO");
                 self.activity.borrow_mut().failures += 1;
             }
+        }
+        if may_save {
+            self.review_debt(request.ino);
         }
         locked.for_each(|ino| self.caches.note_unlocked(ino));
         if !is_ours {

@@ -25,9 +25,10 @@ const FREE: u64 = 0;
 const REFERENCES: u64 = 1;
 const HOME: u64 = 2;
 const HANDLE: u64 = 3;
-const STAKE: u64 = 4;
+const WRITES: u64 = 4;
 const ANNOUNCED: u64 = 5;
 const IN_HAND: u64 = 6;
+const LOCKS: u64 = 7;
 /// A tag's upper part holds an inode's kind.
 const KIND_SHIFT: u32 = 8;
 
@@ -75,7 +76,8 @@ impl Entry {
             }
             Self::Home { ino, node, place } => [HOME, ino.0, node.0, place],
             Self::Handle { handle, ino, file } => [HANDLE, handle, ino.0, file.to_word()],
-            Self::Stake { ino, stake } => [STAKE, ino.0, u64::from(stake == Stake::Locks), 0],
+            Self::Stake { ino, stake: Stake::Writes } => [WRITES, ino.0, 0, 0],
+            Self::Stake { ino, stake: Stake::Locks } => [LOCKS, ino.0, 0, 0],
             Self::Announced { ino, version } => [ANNOUNCED, ino.0, version, 0],
             Self::InHand { thread, dir } => [IN_HAND, thread.into(), dir.0, 0],
         }
@@ -91,10 +93,8 @@ impl Entry {
             HANDLE => {
                 Self::Handle { handle: key, ino: Ino(first), file: OpenFile::from_word(second) }
             }
-            STAKE => {
-                let stake = if first == 0 { Stake::Writes } else { Stake::Locks };
-                Self::Stake { ino: Ino(key), stake }
-            }
+            WRITES => Self::Stake { ino: Ino(key), stake: Stake::Writes },
+            LOCKS => Self::Stake { ino: Ino(key), stake: Stake::Locks },
             ANNOUNCED => Self::Announced { ino: Ino(key), version: first },
             IN_HAND => Self::InHand { thread: key as u32, dir: Node(first) },
             _ => return None,

@@ -59,13 +59,7 @@ impl Estate {
     }
 
     fn create(&self) -> io::Result<()> {
-        let mut builder = DirBuilder::new();
-        builder.recursive(true).mode(if geteuid().is_root() { 0o755 } else { 0o700 });
-        builder.create(estates())?;
-        if !are_ours() {
-            return Err(io::Error::other(format!("{} is another user's", estates().display())));
-        }
-        builder.create(&self.0)
+        create_estates()?.create(&self.0)
     }
 
     /// This does no harm if the record is by now another mount's.
@@ -129,7 +123,18 @@ impl Estate {
     }
 }
 
-fn estates() -> PathBuf {
+/// Makes sure that the directory of all estates is there, and is ours. Gives the builder for those in it.
+pub fn create_estates() -> io::Result<DirBuilder> {
+    let mut builder = DirBuilder::new();
+    builder.recursive(true).mode(if geteuid().is_root() { 0o755 } else { 0o700 });
+    builder.create(estates())?;
+    if !are_ours() {
+        return Err(io::Error::other(format!("{} is another user's", estates().display())));
+    }
+    Ok(builder)
+}
+
+pub fn estates() -> PathBuf {
     match geteuid().as_raw() {
         0 => "/run/baton/mounts".into(),
         user => format!("/dev/shm/baton-mounts-{user}").into(),

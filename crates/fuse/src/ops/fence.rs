@@ -116,6 +116,7 @@ impl Filesystem {
     pub(super) async fn lose_stores(&self, ino: Ino, cause: Errno) {
         self.client.lose_writes(ino, cause);
         self.caches.raise_stake(ino, Stake::Writes);
+        self.note_debt(ino);
         tracing::warn!(%ino, %cause, "stores into a mapping have been lost");
         self.barriers.tell_loss().await;
     }

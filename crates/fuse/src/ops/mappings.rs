@@ -50,6 +50,7 @@ impl Filesystem {
         self.caches.with_inode(ino, |it| it.write_backs = it.write_backs.saturating_sub(1));
         saved?;
         self.caches.raise_stake(ino, Stake::Writes);
+        self.note_debt(ino);
         if self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true) {
             // A write-back is all that `munmap` waits for. But the supervisor's purge may be waiting too.
             Box::pin(race(self.until(|| !self.client.is_renewing()), self.publish(ino))).await;

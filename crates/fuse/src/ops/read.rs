@@ -127,6 +127,7 @@ impl Filesystem {
                     self.barriers.filling_pages(request.pid);
                 }
                 self.caches.filling_pages(ino, pages, &parts);
+                self.note_debt(ino);
                 return Ok(parts);
             }
         }

@@ -91,7 +91,8 @@ impl Filesystem {
         }
         let mut synced = Ok(());
         let is_saved = goes_through && self.client.is_saved(handle);
-        let is_synchronous = asks_for_sync
+        let is_synchronous = !self.note_debt(ino)
+            || asks_for_sync
             || !self.is_plain_write(request, args).await
             || !is_saved && !self.barriers.cover().await
             || is_saved

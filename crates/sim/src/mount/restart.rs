@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 use baton_client::{Client, Handover};
 use baton_council::{Proof, Succession};
 use baton_host::Permit;
-use baton_wire::{Role, decode, encode};
+use baton_wire::{Level, Role};
 
 use super::{Daemon, Mount};
 
@@ -23,7 +23,9 @@ impl Mount {
         succession: Succession,
     ) -> Option<(Handover, Vec<Proof>, Permit)> {
         let parking = self.wind_down().await?;
-        let handover = encode(&self.daemon().client.hand_over());
+        let Daemon { host, client, .. } = self.daemon();
+        let handover = host.level().get().encode(&client.hand_over());
+        drop((host, client));
         self.world.kill_role(self.actor.node, Role::Mount);
         let host = self.world.host(self.actor.node, Role::Admin);
         let bequest = self.world.run_on(&host.clone(), async move {
@@ -31,7 +33,7 @@ impl Mount {
         });
         let proofs = bequest.await?.unwrap_or_default();
         self.world.kill(self.actor.node);
-        Some((decode(&handover).expect("a handover decodes"), proofs, parking))
+        Some((Level::decode(&handover).expect("a handover decodes"), proofs, parking))
     }
 
     pub(crate) fn take_over(&self, config: baton_client::Config, handover: Handover) {

@@ -1,0 +1,105 @@
+//! A loss is owed to `fsync` on each descriptor that was open, and to the next on a new one until any has reported it.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+
+use crate::{common::signals, farm::Farm, faults::Fault};
+
+const FAILS_ONCE: [Option<i32>; 2] = [Some(libc::EIO), None];
+const SUCCEEDS: [Option<i32>; 2] = [None; 2];
+
+fn two_fsyncs(file: &File) -> [Option<i32>; 2] {
+    [(); 2].map(|()| file.sync_all().err().map(|error| error.raw_os_error().unwrap()))
+}
+
+fn reader(farm: &Farm, name: &str) -> File {
+    File::open(farm.mount(0).join(name)).unwrap()
+}
+
+fn writer(farm: &Farm, name: &str) -> File {
+    File::create(farm.mount(0).join(name)).unwrap()
+}
+
+/// Loses a write to a new file, and closes its writer. Gives two readers that were open at the time.
+fn lose_write(farm: &Farm, name: &str, fault: Fault) -> [File; 2] {
+    let mut writer = writer(farm, name);
+    let readers = [(); 2].map(|()| reader(farm, name));
+    writer.write_all(b"lost").unwrap();
+    fault.strike(farm);
+    assert_eq!(fs::read(farm.mount(1).join(name)).unwrap(), b"", "the fault came too late");
+    readers
+}
+
+#[test]
+fn a_reload_keeps_what_is_owed_to_each_descriptor_and_adds_nothing() {
+    let farm = Fault::Pause.farm();
+    let [told, untold] = lose_write(&farm, "log", Fault::Pause);
+    assert_eq!(two_fsyncs(&told), FAILS_ONCE);
+    let later = reader(&farm, "log");
+    farm.run("baton dev reload . 0; baton dev reload . 0");
+    let outcomes = [&told, &later, &reader(&farm, "log"), &untold].map(two_fsyncs);
+    assert_eq!(outcomes, [SUCCEEDS, SUCCEEDS, SUCCEEDS, FAILS_ONCE]);
+}
+
+#[test]
+fn a_loss_in_a_crash_is_owed_to_each_descriptor() {
+    let farm = Fault::Crash.farm();
+    let readers = lose_write(&farm, "log", Fault::Crash);
+    assert_eq!(readers.each_ref().map(two_fsyncs), [FAILS_ONCE; 2]);
+}
+
+#[test]
+fn a_debt_outlasts_synchronous_writes_and_every_kind_of_restart_until_an_fsync_reports_it() {
+    let farm = Fault::Pause.farm();
+    drop(lose_write(&farm, "log", Fault::Pause));
+    let mut options = File::options();
+    options.append(true).custom_flags(libc::O_SYNC);
+    options.open(farm.mount(0).join("log")).unwrap().write_all(b"saved").unwrap();
+    farm.run("baton dev reload . 0");
+    for signal in ["USR2", "TERM", "QUIT", "KILL"] {
+        farm.end(0, signal);
+        farm.run("baton dev restart . 0");
+    }
+    assert_eq!(two_fsyncs(&reader(&farm, "log")), FAILS_ONCE);
+    Fault::Death.strike(&farm);
+    assert_eq!(two_fsyncs(&reader(&farm, "log")), SUCCEEDS);
+}
+
+#[test]
+fn nothing_is_owed_for_a_file_that_was_saved_or_has_been_written_anew() {
+    let farm = Fault::Death.farm();
+    writer(&farm, "closed").write_all(b"saved").unwrap();
+    let mut synced = writer(&farm, "synced");
+    synced.write_all(b"saved").and_then(|()| synced.sync_all()).unwrap();
+    drop(lose_write(&farm, "frame", Fault::Death));
+    let mut again = writer(&farm, "frame");
+    again.write_all(b"whole").unwrap();
+    let files = [reader(&farm, "closed"), reader(&farm, "synced"), again];
+    assert_eq!(files.each_ref().map(two_fsyncs), [SUCCEEDS; 3]);
+}
+
+#[test]
+fn a_store_that_went_with_its_mount_is_reported_through_the_next() {
+    let farm = Fault::Death.farm();
+    let path = farm.mount(0).join("canvas");
+    fs::write(&path, "old").unwrap();
+    let file = File::options().read(true).write(true).open(&path).unwrap();
+    // SAFETY: the mapping is new, has the byte, and is not used after it has been unmapped.
+    unsafe {
+        let page =
+            mmap(std::ptr::null_mut(), 1, ProtFlags::WRITE, MapFlags::SHARED, &file, 0).unwrap();
+        page.cast::<u8>().write_volatile(b'n');
+        // A child would save the page as it dropped its copy of the mapping.
+        signals::signal(farm.pid(0), libc::SIGKILL);
+        munmap(page, 1).unwrap();
+    }
+    drop(file);
+    farm.run("baton dev restart . 0");
+    let is_saved = fs::read(farm.mount(1).join("canvas")).unwrap() == b"nld";
+    assert!(is_saved || two_fsyncs(&reader(&farm, "canvas")) == FAILS_ONCE);
+}

@@ -1,0 +1,113 @@
+//! Who is yet to be told that writes were lost.
+//!
+//! As on Linux, a loss is owed to `fsync` once on each handle that was open at the time. It is also owed to the
+//! next `fsync` on any later handle, until some `fsync` has reported it. Nothing else uses that up, even if it
+//! reports the loss too: the kernel also flushes at an exit, `dup2` or `exec`, and throws the result away.
+
+use baton_host::Map;
+use baton_wire::{Errno, Ino, timing::KEEP_ALIVE_EVERY};
+
+use crate::{
+    Client, Result,
+    files::{File, Open},
+};
+
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// The files that have lost writes without any `fsync` having said so.
+    pub(crate) untold: Map<Ino, Errno>,
+    /// How often any file has lost writes, and why one last did.
+    total: Option<(u64, Errno)>,
+    /// The last loss, until `syncfs` has reported it.
+    pub(crate) owed_to_syncfs: Option<Errno>,
+}
+
+impl Losses {
+    /// The handles that are open for writing fail from now on.
+    pub(crate) fn note(&mut self, file: &File, cause: Errno) {
+        file.losses.set((file.losses() + 1, cause));
+        self.untold.insert(file.ino, cause);
+        self.total = Some((self.total.map_or(0, |(losses, _)| losses) + 1, cause));
+        self.owed_to_syncfs = Some(cause);
+    }
+
+    /// Only for `fsync`.
+    pub(crate) fn report(&mut self, open: &Open) -> Result<()> {
+        let (unseen, untold) = (open.unseen_loss(), self.untold.remove(&open.file.ino));
+        open.check()?;
+        open.losses_before.set(open.file.losses());
+        let Some(cause) = untold.or(unseen) else { return Ok(()) };
+        tracing::warn!(ino = %open.file.ino, %cause, "fsync fails: earlier writes were lost");
+        Err(cause)
+    }
+}
+
+impl Open {
+    /// Why writes were last lost, if any have been since the open, or since a reader was told.
+    pub(crate) fn unseen_loss(&self) -> Option<Errno> {
+        let (losses, cause) = self.file.losses.get();
+        (losses > self.losses_before.get()).then_some(cause)
+    }
+
+    /// Call it for each handle that the node's last process has left. All of a file's losses count as one.
+    pub(crate) fn inherit_loss(&self, unseen: Option<Errno>) {
+        self.file.losses.update(|(_, cause)| (1, unseen.unwrap_or(cause)));
+        self.losses_before.set(unseen.is_none().into());
+    }
+}
+
+impl File {
+    pub(crate) fn has_unsaved_writes(&self) -> bool {
+        self.buffer.borrow().as_ref().is_some_and(|it| it.committed < it.batch_count())
+    }
+}
+
+impl Client {
+    /// Writes that a program takes for done have been dropped before they reached the buffer.
+    pub fn lose_writes(&self, ino: Ino, cause: Errno) {
+        self.note_loss(ino, cause);
+        self.0.kernel.changed(ino);
+        self.0.kernel.dropped_writes(ino);
+    }
+
+    /// The same for writes of which the kernel knows nothing, since they went with an earlier mount.
+    pub fn note_loss(&self, ino: Ino, cause: Errno) {
+        let file = self.file(ino);
+        self.0.files.borrow_mut().losses.note(&file, cause);
+    }
+
+    /// How often any file has lost writes, and why one last did.
+    pub fn losses(&self) -> (u64, Errno) {
+        self.0.files.borrow().losses.total.unwrap_or((0, Errno::IO))
+    }
+
+    /// Whether the file's next `fsync` would be owed an error, if this mount ended now.
+    pub fn would_owe(&self, ino: Ino) -> bool {
+        self.0.files.borrow().losses.untold.contains_key(&ino)
+            || self.file_if_open(ino).is_some_and(|file| file.has_unsaved_writes())
+    }
+
+    /// The files that have lost writes without any `fsync` having said so.
+    pub fn untold_losses(&self) -> Vec<Ino> {
+        self.0.files.borrow().losses.untold.keys().copied().collect()
+    }
+
+    /// The file has been emptied or has gone, so it lacks nothing that it would otherwise have.
+    pub(crate) fn forgive_losses(&self, ino: Ino) {
+        self.0.files.borrow_mut().losses.untold.remove(&ino);
+    }
+
+    /// Most files are never synced, so their losses would otherwise pile up.
+    pub(crate) async fn forgive_deleted_files(self) {
+        loop {
+            self.0.host.sleep(KEEP_ALIVE_EVERY).await;
+            for ino in self.untold_losses() {
+                if self.stat(ino).await.is_err_and(|error| error == Errno::STALE)
+                    && self.file_if_open(ino).is_none()
+                {
+                    self.forgive_losses(ino);
+                }
+            }
+        }
+    }
+}

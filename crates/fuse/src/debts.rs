@@ -1,0 +1,170 @@
+//! The files whose next `fsync` must fail if this mount ends now: those with writes that are unsaved, or
+//! that were lost and not reported.
+//!
+//! Programs outlive a mount, and may sync through the next one what they wrote through this. So the list is
+//! kept in a file beside the [estates](crate::dead_mounts::Estate), where it survives every process of ours, and
+//! not a reboot. Each word of that file is an inode's number, or 0. A file is listed before its write returns,
+//! and struck off after the reply that settles it, so the list may overstate, and never understates.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::PathBuf,
+    ptr::{self, NonNull},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+use baton_host::Map;
+use baton_wire::Ino;
+use rustix::mm::{MapFlags, ProtFlags};
+
+use crate::dead_mounts::{create_estates, estates};
+
+/// Far more files than can have unsaved writes at once.
+const SLOTS: usize = 1 << 24;
+const WORD: usize = size_of::<u64>();
+const GROW_BY: usize = 512;
+
+pub struct Debts {
+    path: PathBuf,
+    /// It is made when it is first needed.
+    record: Option<Record>,
+    has_complained: bool,
+}
+
+impl Debts {
+    /// Begins with what the node's last daemon has left.
+    pub fn of(owner: u64) -> io::Result<Self> {
+        let path = estates().join(format!("debts-{owner:016x}"));
+        let mut debts = Self { path, record: None, has_complained: false };
+        if create_estates().is_ok() && debts.path.try_exists()? {
+            let failed = format!("cannot read {}", debts.path.display());
+            debts.record().map_err(|error| io::Error::other(format!("{failed}: {error}")))?;
+        }
+        Ok(debts)
+    }
+
+    pub fn files(&self) -> Vec<Ino> {
+        self.record.iter().flat_map(|it| it.slots.keys().copied()).collect()
+    }
+
+    /// False if the file could not be listed. Its writes must then be saved before they return.
+    pub fn list(&mut self, ino: Ino) -> bool {
+        let listed = self.record().and_then(|record| record.insert(ino));
+        if let Err(error) = &listed
+            && !self.has_complained
+        {
+            let path = self.path.display();
+            tracing::warn!(%error, "cannot write {path}, so each write is committed at once");
+        }
+        self.has_complained = listed.is_err();
+        listed.is_ok()
+    }
+
+    pub fn strike_off(&mut self, ino: Ino) {
+        self.record.iter_mut().for_each(|record| record.remove(ino));
+    }
+
+    /// Writes the record anew if somebody has deleted it.
+    pub fn mend(&mut self) {
+        let is_deleted = |it: &mut Record| it.file.metadata().is_ok_and(|it| it.nlink() == 0);
+        if let Some(deleted) = self.record.take_if(is_deleted) {
+            deleted.slots.keys().for_each(|ino| _ = self.list(*ino));
+        }
+    }
+
+    /// Call it when the mount ends.
+    pub fn delete_if_empty(&mut self) {
+        if self.record.take_if(|it| it.slots.is_empty()).is_some() {
+            let _an_empty_one_does_no_harm = fs::remove_file(&self.path);
+        }
+    }
+
+    fn record(&mut self) -> io::Result<&mut Record> {
+        let record = match self.record.take() {
+            Some(record) => record,
+            None => {
+                create_estates()?;
+                let mut options = File::options();
+                options.read(true).write(true).create(true).truncate(false).mode(0o600);
+                Record::open(options.open(&self.path)?)?
+            }
+        };
+        Ok(self.record.insert(record))
+    }
+}
+
+/// The file is mapped, so that keeping it up to date takes no system call.
+struct Record {
+    file: File,
+    words: NonNull<AtomicU64>,
+    /// How many words the file has.
+    len: usize,
+    slots: Map<Ino, usize>,
+    free: Vec<usize>,
+}
+
+impl Record {
+    fn open(file: File) -> io::Result<Self> {
+        let len = (file.metadata()?.len() as usize / WORD).min(SLOTS);
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks the address, so nothing is overlaid.
+        let address = unsafe {
+            rustix::mm::mmap(ptr::null_mut(), SLOTS * WORD, access, MapFlags::SHARED, &file, 0)?
+        };
+        let words = NonNull::new(address.cast()).ok_or(io::ErrorKind::OutOfMemory)?;
+        let mut record = Self { file, words, len, slots: Map::default(), free: Vec::new() };
+        for slot in 0..len {
+            match record.word(slot).load(SeqCst) {
+                0 => record.free.push(slot),
+                ino => _ = record.slots.insert(Ino(ino), slot),
+            }
+        }
+        Ok(record)
+    }
+
+    fn insert(&mut self, ino: Ino) -> io::Result<()> {
+        while !self.slots.contains_key(&ino) {
+            match self.free.pop() {
+                Some(slot) => {
+                    self.word(slot).store(ino.0, SeqCst);
+                    self.slots.insert(ino, slot);
+                }
+                None => self.grow()?,
+            }
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, ino: Ino) {
+        if let Some(slot) = self.slots.remove(&ino) {
+            self.word(slot).store(0, SeqCst);
+            self.free.push(slot);
+        }
+    }
+
+    /// By a write, so that a full file system gives an error and not `SIGBUS`.
+    fn grow(&mut self) -> io::Result<()> {
+        if self.len + GROW_BY > SLOTS {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        self.file.write_all_at(&[0; GROW_BY * WORD], (self.len * WORD) as u64)?;
+        self.free.extend(self.len..self.len + GROW_BY);
+        self.len += GROW_BY;
+        Ok(())
+    }
+
+    fn word(&self, slot: usize) -> &AtomicU64 {
+        assert!(slot < self.len);
+        // SAFETY: the mapping is aligned, and has `SLOTS` words, of which `len` are in the file.
+        unsafe { self.words.add(slot).as_ref() }
+    }
+}
+
+impl Drop for Record {
+    fn drop(&mut self) {
+        // SAFETY: no reference into the mapping outlives `self`.
+        let _ = unsafe { rustix::mm::munmap(self.words.as_ptr().cast(), SLOTS * WORD) };
+    }
+}
