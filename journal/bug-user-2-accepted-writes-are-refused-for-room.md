@@ -27,6 +27,7 @@ Room is judged before a write returns, and never afterwards (`wire/src/room.rs`,
 Stores into a mapping ignore a quota's allowance. With full disks they are committed one by one, so that their refusal takes no buffered write with it.
 
 Writing through made a new way to fill the shards: writes of up to 16 KiB are kept inline. So while the stores are full, a small write that adds to a large file must be a chunk.
+Small overwrites may take the room of small files, so that a database can roll back.
 
 An older mount knows no allowance, so all this begins at format level 8.
 

@@ -35,6 +35,8 @@ pub(crate) struct Buffer {
     pub(crate) sealed: VecDeque<Rc<Batch>>,
     /// How many batches have been committed.
     pub(crate) committed: u64,
+    /// How many there were when stores into a mapping were last added.
+    pub(crate) stores_through: u64,
     /// How many [`Hold`](crate::Hold)s keep the token here.
     pub(crate) holds: usize,
     /// The token is to go back as soon as there are none.
@@ -94,6 +96,7 @@ impl Buffer {
             open: None,
             sealed: VecDeque::new(),
             committed: 0,
+            stores_through: 0,
             holds: 0,
             is_wanted_back: false,
             returning: false,

@@ -17,7 +17,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 
 use crate::{
-    Client, Handle, Result, buffer::Batch, files::File, patience::Patience, request::Abandoned,
+    Client, Handle, Result,
+    buffer::Batch,
+    files::{File, Open},
+    patience::Patience,
+    request::Abandoned,
     runs::Runs,
 };
 
@@ -326,7 +330,11 @@ impl Client {
     async fn give_up(&self, file: &File, session: SessionId, token: WriteToken, cause: Errno) {
         if file.holds(token) {
             tracing::warn!(ino = %file.ino, %cause, "the cluster refused buffered writes");
+            if file.has_unsaved_writes() {
+                self.0.files.borrow().spare_all_but(file, Open::may_have_unsaved_writes);
+            }
             self.0.files.borrow_mut().lose_buffer(file, cause);
+            self.0.kernel.doubt_size(file.ino);
             self.0.kernel.dropped_writes(file.ino);
             self.0.host.spawn(self.0.kernel.forget(vec![Token::Inode(file.ino)]));
             self.release_token(session, token).await;

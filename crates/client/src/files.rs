@@ -108,9 +108,13 @@ pub(crate) struct File {
 pub(crate) struct Open {
     pub(crate) file: Rc<File>,
     pub(crate) access: Access,
-    /// Those that came before the open, or that `fsync` has reported on a read-only handle.
+    /// Those that came before the open, or that `fsync` has reported on a handle that goes on.
     pub(crate) losses_before: Cell<u64>,
-    fenced: Cell<bool>,
+    /// So many of the file's losses had none of its writes.
+    pub(crate) losses_spared: Cell<u64>,
+    /// The write token of its last buffered write, and how many batches that had by then.
+    pub(crate) last_batch: Cell<Option<(WriteToken, u64)>>,
+    pub(crate) fenced: Cell<bool>,
     pub(crate) appends: Cell<u32>,
     pub(crate) has_written: Cell<bool>,
     pub(crate) read_ahead: Cell<ReadAhead>,
@@ -130,7 +134,7 @@ impl Open {
             _ if self.fenced.get() => {
                 (Errno::IO, "this node lost its lease, or crashed, while the file was open")
             }
-            Some(cause) if self.access.write => {
+            Some(cause) if self.access.write && !self.is_bystander() => {
                 (cause, "writes to the file have been lost since it was opened")
             }
             _ => return Ok(()),
@@ -179,12 +183,18 @@ impl Files {
         Handle(self.last_handle)
     }
 
-    pub(crate) fn reopen(&mut self, file: Rc<File>, open: OpenHandle, unseen: Option<Errno>) {
+    pub(crate) fn reopen(
+        &mut self,
+        file: Rc<File>,
+        open: OpenHandle,
+        unseen: Option<Errno>,
+        is_spared: bool,
+    ) {
         if open.access.write {
             file.inherit_unsettled();
         }
         self.insert(open.handle, file, open.access);
-        self.handles[&open.handle].inherit_loss(unseen);
+        self.handles[&open.handle].inherit_loss(unseen, is_spared);
         if open.has_failed {
             self.handles[&open.handle].fence(open.handle);
         }
@@ -194,9 +204,20 @@ impl Files {
     pub(crate) fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
         file.handles.update(|handles| handles + 1);
         file.writers.update(|writers| writers + usize::from(access.write));
-        let (fenced, appends, has_written, read_ahead) = Default::default();
+        let (losses_spared, last_batch, fenced, appends, has_written, read_ahead) =
+            Default::default();
         let losses_before = Cell::new(file.losses.get().0);
-        let open = Open { file, access, losses_before, fenced, appends, has_written, read_ahead };
+        let open = Open {
+            file,
+            access,
+            losses_before,
+            losses_spared,
+            last_batch,
+            fenced,
+            appends,
+            has_written,
+            read_ahead,
+        };
         self.handles.insert(handle, Rc::new(open));
     }
 
@@ -218,6 +239,24 @@ impl Files {
         self.handles
             .iter()
             .filter_map(|(handle, it)| Some((*handle, it.file.ino, it.unseen_loss()?)))
+    }
+
+    /// The writers that are to be told of a loss, and then go on.
+    pub(crate) fn bystanders(&self) -> impl Iterator<Item = Handle> {
+        self.handles.iter().filter(|(_, it)| it.is_bystander()).map(|(handle, _)| *handle)
+    }
+
+    /// Call it just before the file's next loss. Of the writers that still work, only its victims will fail for good.
+    pub(crate) fn spare_all_but(&self, file: &File, is_victim: impl Fn(&Open) -> bool) {
+        for open in self.handles.values().filter(|it| it.file.ino == file.ino && it.access.write) {
+            if (open.unseen_loss().is_none() || open.is_bystander()) && !is_victim(open) {
+                open.losses_spared.set(file.losses() + 1);
+            }
+        }
+    }
+
+    pub(crate) fn even_if_failed(&self, handle: Handle) -> Result<Rc<Open>> {
+        self.handles.get(&handle).cloned().ok_or(Errno::BADF)
     }
 
     pub(crate) fn file_of(&self, handle: Handle) -> Option<Rc<File>> {
@@ -312,7 +351,7 @@ impl Client {
     }
 
     pub(crate) fn handle(&self, handle: Handle) -> Result<Rc<Open>> {
-        let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
+        let open = self.0.files.borrow().even_if_failed(handle)?;
         open.check().map(|()| open)
     }
 
@@ -443,7 +482,7 @@ impl Client {
 
     /// Waits until the file's writes have been committed, or lost.
     async fn save(&self, handle: Handle) -> Result<Rc<Open>> {
-        let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
+        let open = self.0.files.borrow().even_if_failed(handle)?;
         if open.check().is_ok() {
             self.drain(&open.file).await?;
         }
@@ -464,7 +503,7 @@ impl Client {
     /// `close`, of any descriptor: makes the writes durable, drops the owner's range locks, and
     /// settles the file. The next holder of a lock does not need that: it refreshes by itself.
     pub async fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
-        let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
+        let open = self.0.files.borrow().even_if_failed(handle)?;
         let file = &open.file;
         let mut saved = Ok(());
         if open.access.write {

@@ -31,6 +31,9 @@ pub struct Handover {
     /// The losses that are owed to single handles. Without this, each in `losses` is owed to every reader of its file.
     #[serde(with = "Since::<8>")]
     unseen_losses: Option<Map<Handle, Errno>>,
+    /// The writers among those that have lost nothing of their own.
+    #[serde(with = "Since::<8>")]
+    bystanders: Set<Handle>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -152,6 +155,7 @@ impl Client {
             grants: files.all().iter().filter_map(|it| Some((it.ino, it.last_grant()?))).collect(),
             losses: untold.chain(folded).collect(),
             unseen_losses: by_handle.then(|| unseen.collect()),
+            bystanders: files.bystanders().filter(|_| by_handle).collect(),
             missed_ends: files
                 .all()
                 .iter()
@@ -171,7 +175,8 @@ impl Client {
                 None => untold.get(&open.ino).filter(|_| !open.access.write),
             };
             let file = self.file(open.ino);
-            self.0.files.borrow_mut().reopen(file, open, unseen.copied());
+            let is_spared = from.bystanders.contains(&open.handle);
+            self.0.files.borrow_mut().reopen(file, open, unseen.copied(), is_spared);
         }
         from.grants.into_iter().for_each(|(ino, grant)| self.file(ino).inherit_grant(grant));
         for (ino, end) in from.missed_ends {

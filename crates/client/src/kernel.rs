@@ -44,6 +44,9 @@ pub trait Kernel {
     /// nothing else will show that pages which hold them are wrong.
     fn dropped_writes(&self, _ino: Ino) {}
 
+    /// Such writes may have given it a size that the file never reached.
+    fn doubt_size(&self, _ino: Ino) {}
+
     /// Fetches an open file's attributes, gives the kernel its size, and drops any older pages.
     fn refresh(&self, _ino: Ino) -> LocalBoxFuture<'static, Result<(), Errno>> {
         Box::pin(ready(Ok(())))

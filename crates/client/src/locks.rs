@@ -140,14 +140,18 @@ impl Client {
             let outcome = self.await_lock(file, waiter, interrupted).await;
             return self.note_outcome(file, waiter, true, 0, outcome);
         }
-        let open = self.handle(handle)?;
+        let open = self.0.files.borrow().even_if_failed(handle)?;
+        // A handle that has only lost writes still has its locks, so an unlock reports that afterwards.
+        let is_unlock = lock.mode == LockMode::Unlock;
+        let check = || if is_unlock && !open.fenced.get() { Ok(()) } else { open.check() };
+        check()?;
         self.await_releases(file).await?;
         // A closed handle's release may be later still, and this one may have its owner number.
         file.locks.borrow_mut().move_to((lock.family, lock.owner), handle);
         // Whoever gets the range next must find what was written before, even if we die.
         self.drain(file).await?;
         let session = self.session().await?;
-        open.check()?;
+        check()?;
         self.cancel_strays(session, file).await?;
         let pending = self.begin(session, file.ino.shard(), Vec::new());
         let (ticket, grants) = (ticket(session, pending.seq), file.locks.borrow().grants);
@@ -156,7 +160,8 @@ impl Client {
             Ok(Detail::Queued { .. }) => self.await_lock(file, waiter, interrupted).await,
             outcome => outcome.map(drop),
         };
-        self.note_outcome(file, waiter, wait, grants, outcome)
+        self.note_outcome(file, waiter, wait, grants, outcome)?;
+        if is_unlock { open.check() } else { Ok(()) }
     }
 
     /// This call's place in the queue, if it had one before a restart and the session has lasted.

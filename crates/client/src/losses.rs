@@ -23,7 +23,7 @@ pub(crate) struct Losses {
 }
 
 impl Losses {
-    /// The handles that are open for writing fail from now on.
+    /// The handles that are open for writing fail from now on, unless they have been spared.
     pub(crate) fn note(&mut self, file: &File, cause: Errno) {
         file.losses.set((file.losses() + 1, cause));
         self.untold.insert(file.ino, cause);
@@ -43,14 +43,29 @@ impl Losses {
 }
 
 impl Open {
-    /// Why writes were last lost, if any have been since the open, or since a reader was told.
+    /// Why writes were last lost, if any have been since the open, or since it was told.
     pub(crate) fn unseen_loss(&self) -> Option<Errno> {
         let (losses, cause) = self.file.losses.get();
         (losses > self.losses_before.get()).then_some(cause)
     }
 
+    /// Whether it is a writer, and only others' writes have been lost since then.
+    pub(crate) fn is_bystander(&self) -> bool {
+        self.unseen_loss().is_some() && self.losses_spared.get() == self.file.losses()
+    }
+
+    /// The kernel writes a page back through any handle that is mapped.
+    pub(crate) fn may_have_unsaved_writes(&self) -> bool {
+        self.file.buffer.borrow().as_ref().is_some_and(|buffer| {
+            let is_unsaved = |(token, count)| token == buffer.token && count > buffer.committed;
+            self.last_batch.get().is_some_and(is_unsaved)
+                || self.access.read && buffer.stores_through > buffer.committed
+        })
+    }
+
     /// Call it for each handle that the node's last process has left. All of a file's losses count as one.
-    pub(crate) fn inherit_loss(&self, unseen: Option<Errno>) {
+    pub(crate) fn inherit_loss(&self, unseen: Option<Errno>, is_spared: bool) {
+        self.losses_spared.set(is_spared.into());
         self.file.losses.update(|(_, cause)| (1, unseen.unwrap_or(cause)));
         self.losses_before.set(unseen.is_none().into());
     }
@@ -63,8 +78,10 @@ impl File {
 }
 
 impl Client {
-    /// Writes that a program takes for done have been dropped before they reached the buffer.
+    /// Stores into a mapping have been dropped before they reached the buffer.
     pub fn lose_writes(&self, ino: Ino, cause: Errno) {
+        let file = self.file(ino);
+        self.0.files.borrow().spare_all_but(&file, |open| open.access.read);
         self.note_loss(ino, cause);
         self.0.kernel.changed(ino);
         self.0.kernel.dropped_writes(ino);

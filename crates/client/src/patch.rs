@@ -178,7 +178,8 @@ impl Client {
         };
         // As on Linux, a store takes no set-id bits away. A write that is waiting for its turn may.
         let strip = file.strip.replace(Strip::Nothing);
-        let buffered = self.buffer(file, Some(from), merged.into(), memory);
+        let buffered = self.buffer(open, Some(from), merged.into(), memory);
+        file.buffer.borrow_mut().iter_mut().for_each(|it| it.stores_through = it.batch_count());
         file.strip.set(strip);
         buffered.map(|_| true)
     }

@@ -68,7 +68,7 @@ impl Client {
             }
             open.has_written.set(true);
             if let Some(memory) = memory {
-                return self.buffer(file, None, data, memory).map(Some);
+                return self.buffer(&open, None, data, memory).map(Some);
             }
             let offset = Box::pin(self.write_through(session, &open, None, data)).await?;
             self.note_advance(file.ino);

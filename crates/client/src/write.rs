@@ -140,7 +140,7 @@ impl Client {
         // Another write would undo them, so none is likely, and the token may as well go back too.
         self.give_back(&file);
         self.drain(&file).await?;
-        if file.losses() > losses { Err(Errno::IO) } else { Ok(true) }
+        if file.losses() > losses { Err(file.losses.get().1) } else { Ok(true) }
     }
 
     pub(crate) async fn change_drained(
@@ -186,7 +186,7 @@ impl Client {
             && let Some(memory) =
                 self.admit(&open, data.len(), Source::Call(offset), may_acquire).await?
         {
-            return self.buffer(file, offset, data, memory);
+            return self.buffer(&open, offset, data, memory);
         }
         self.write_through(session, &open, offset, data).await
     }
@@ -296,11 +296,12 @@ impl Client {
 
     pub(crate) fn buffer(
         &self,
-        file: &Rc<File>,
+        open: &Open,
         offset: Option<u64>,
         data: Bytes,
         memory: Permit,
     ) -> Result<u64> {
+        let file = &open.file;
         let mut slot = file.buffer.borrow_mut();
         let buffer = slot.as_mut().ok_or(Errno::IO)?;
         let offset = offset.unwrap_or(buffer.size);
@@ -309,6 +310,7 @@ impl Client {
         if buffer.write(offset, data, written, file.strip.get(), memory) {
             self.seal_later(file, buffer.token, buffer.sealed_count());
         }
+        open.last_batch.set(Some((buffer.token, buffer.batch_count())));
         let is_full = !buffer.has_room(1);
         drop(slot);
         if is_full {

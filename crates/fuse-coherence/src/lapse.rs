@@ -65,6 +65,16 @@ impl Caches {
         self.doubts_changed.notify();
     }
 
+    /// The kernel's size for the file may be wrong already.
+    pub fn doubt_at_once(&self, ino: Ino) {
+        self.doubt_open_files(|it| it == ino);
+        let mut doubts = self.doubts.borrow_mut();
+        if doubts.files.contains_key(&ino) {
+            doubts.due = doubts.due.min(Some(self.host.now()));
+            self.watch.borrow().doubt_from(doubts.due);
+        }
+    }
+
     /// Keeps the gate shut for a doubted file whose reader has lost its lock. The next holder may shorten the file,
     /// and a `sendfile` at that end would ask nothing. A file that was empty has no earlier end.
     pub fn guard_end(&self, ino: Ino) {

@@ -83,6 +83,10 @@ impl Kernel for Link {
         self.caches().inspect(|caches| caches.start_purge(ino));
     }
 
+    fn doubt_size(&self, ino: Ino) {
+        self.caches().inspect(|caches| caches.doubt_at_once(ino));
+    }
+
     fn is_changing(&self, ino: Ino) -> bool {
         self.caches().is_some_and(|caches| caches.is_changing(ino))
     }

@@ -29,6 +29,18 @@ impl Deref for Small {
 }
 
 impl Small {
+    /// Five nodes, whose disks are full but for the stores' reserve and about this many MiB.
+    pub fn with_room(mib: usize) -> Self {
+        const RESERVE_MIB: usize = 26;
+        let small = Self::up(&[512; 5]);
+        small.sh(&format!(
+            "for disk in data/*; do
+                fallocate -l $(($(df -m --output=avail $disk | tail -1) - {RESERVE_MIB} - {mib}))M $disk/filler
+            done"
+        ));
+        small
+    }
+
     /// `dev up` founds a cluster only in an empty `data/`, so the disks are swapped in afterwards.
     pub fn up(disks_mib: &[usize]) -> Self {
         let cluster = Cluster::up_with(&["--nodes", &disks_mib.len().to_string()]);

@@ -1,4 +1,4 @@
-//! Real programs that meet a fault on node 0. What they were told is compared with what node 1 then finds.
+//! Real programs that meet a fault on node 0, or run out of room. What they were told is compared with what node 1 then finds.
 
 use std::{
     fs::{self, File},
@@ -6,13 +6,16 @@ use std::{
     thread,
 };
 
-use crate::{farm::Farm, faults::Fault};
+use crate::{
+    common::{Cluster, small::Small},
+    faults::Fault,
+};
 
 /// The job exits without calling `close`, as most programs do with their standard output.
 const SHELL: &str = r#"
     head -c 2000000 /dev/urandom > expected
     job='import os, sys
-sys.stdout.buffer.write(open("expected", "rb").read()); sys.stdout.flush()
+assert sys.stdout.buffer.write(open("expected", "rb").read()) == 2000000; sys.stdout.flush()
 os.write(8, b"fault\n"); os.read(9, 1); os._exit(0)'
     if python3 -c "$job" > mnt/0/work/frame && sync mnt/0/work/frame; then
         cmp expected mnt/1/work/frame
@@ -54,15 +57,16 @@ const POSTGRESQL: &str = concat!(
         -c 'create table frames (n int) tablespace farm' -c checkpoint
     committed=$(sql -c "copy frames from program 'seq 1000000'" -c '\echo 1000000' \
         -c '\! echo fault >&8; read _ <&9') || true
+    rm -f data/*/filler
     for _ in {1..60}; do sql -c checkpoint && break; sleep 1; done
     diff <(sql -c 'select count(*) from frames') <(echo "${committed:-0}")"#
 );
 
 /// Runs a script that works in `mnt/0/work`, and fails if a program has been told a lie. When it writes a
 /// line to descriptor 8, `fault` is called, and descriptor 9 then gives a line. True if it got that far.
-pub fn run(farm: &Farm, script: &str, fault: impl FnOnce()) -> bool {
+pub fn run(farm: &Cluster, script: &str, fault: impl FnOnce()) -> bool {
     fs::create_dir_all(farm.mount(0).join("work")).unwrap();
-    farm.run("mkfifo asked answered");
+    farm.sh("mkfifo asked answered");
     let [asked, mut answered] = ["asked", "answered"]
         .map(|name| File::options().read(true).write(true).open(farm.dir().join(name)).unwrap());
     let script = format!("exec 8> asked 9< answered; trap 'echo ended >&8' EXIT; ({script}\n)");
@@ -83,7 +87,7 @@ fn meets(script: &str, fault: Fault) {
 }
 
 macro_rules! through_each_fault {
-    ($($program:ident: $script:expr),*) => {$(
+    ($($program:ident: $script:expr, $room_mib:expr);*) => {$(
         mod $program {
             use super::*;
 
@@ -101,8 +105,21 @@ macro_rules! through_each_fault {
             fn is_told_the_truth_after_the_death_of_its_mount() {
                 meets($script, Fault::Death);
             }
+
+            #[test]
+            fn is_told_the_truth_at_a_quota() {
+                let cluster = Cluster::up();
+                cluster.sh(&format!("mkdir mnt/0/work; baton quota set /work --bytes {}M", $room_mib));
+                run(&cluster, $script, || ());
+            }
+
+            #[test]
+            fn is_told_the_truth_in_a_full_cluster() {
+                run(&Small::with_room($room_mib / 2), $script, || ());
+            }
         }
     )*};
 }
 
-through_each_fault!(shell: SHELL, sqlite: SQLITE, postgresql: POSTGRESQL);
+// Each is given fewer MiB than it needs.
+through_each_fault!(shell: SHELL, 1; sqlite: SQLITE, 4; postgresql: POSTGRESQL, 30);

@@ -1,5 +1,6 @@
 //! Programs run into a quota, or fill the cluster. What they were told must agree with what is there.
 
+mod bystanders;
 #[path = "../common/mod.rs"]
 mod common;
 
@@ -22,11 +23,8 @@ fn with_quota(mib: usize) -> Cluster {
 
 /// About 60 MiB can be stored in it.
 fn nearly_full() -> Small {
-    let cluster = Small::up(&[512; NODES]);
-    cluster.sh("mkdir mnt/0/show
-        for disk in data/*; do
-            fallocate -l $(($(df -m --output=avail $disk | tail -1) - 66))M $disk/other
-        done");
+    let cluster = Small::with_room(40);
+    cluster.sh("mkdir mnt/0/show");
     cluster
 }
 
