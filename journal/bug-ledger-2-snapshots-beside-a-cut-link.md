@@ -1,0 +1,15 @@
+# ledger-2: one cut link makes snapshots unreadable on a node (open)
+
+**Found by** an outside tester of clients' histories under faults (a model).
+
+**How it showed.** A read gave `EIO` after 16 s, for as long as the cut lasted, while the live file could be read there. The log said "a shard does not answer for a snapshot". It showed in 2 runs of 2, on a storage node and on a workstation.
+
+**To repeat it.** Save `f` in the root. Set `snapshots` in a workstation's `node.toml`, reload it, and take a snapshot `s`. Find the leader of the file's shard with `baton explain`, and run `baton dev cut` from it to the workstation.
+After 3 s read `s/f` below the snapshots' directory.
+
+**Cause.** `MapWatch::ask_leader` (`rpc/src/leader.rs`) only calls the leader directly. The live tree has a detour (`client/src/detour.rs`), and this path has none.
+`du`, `restore`, `snapshot diff` and `fsck` passed, but `baton dev cut` may not cut a command's own connections.
+
+**Not fixed yet.** The fix to try: after a silence, send the request through another member, as `relay::Via` does.
+
+**Test.** It has none.

@@ -1,0 +1,14 @@
+# ledger-5: a directory's rename gives `ESTALE` across a crash (open)
+
+**Found by** an outside tester of clients' histories under faults (a model).
+
+**How it showed.** Six renames gave `ESTALE` in each of two runs, though nobody else touched their names. The manual allows success or `EIO`.
+
+**To repeat it.** With `--survive-crashes`, make `N/d` for six values of N. Three programs on node 1 and three on node 2 each rename one of them to `N/e` and back, without rest. A program on the other node works in each.
+Kill and restart node 1's daemon three times, about 12 s apart. With no crash, all of 5,312 renames succeeded.
+
+**Cause,** by reading. `may_predate_crash` has `fuse/src/ops.rs` give `ESTALE` to each rename whose thread had a request at the crash, relying on the kernel's one retry. A mover that `fuse/src/ops/turns.rs` has sent back has used that up.
+
+**Not fixed yet.** The fix to try: keep the threads that are on their last try in the ledger, and give those `EIO`.
+
+**Test.** It has none.

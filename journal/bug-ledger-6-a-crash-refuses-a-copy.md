@@ -1,0 +1,14 @@
+# ledger-6: `copy_file_range` of an unchanged file gives `EPERM` across a crash (open)
+
+**Found by** an outside tester of clients' histories under faults (a model).
+
+**How it showed.** A copy from offset 0 failed with nothing copied, in 2 runs of 2. No end had moved, so it should wait and succeed.
+
+**To repeat it.** With `--survive-crashes`, save a `source` of 80,000 bytes and an empty `target` on node 2, and open both on node 1. After 3 s kill node 1's daemon. 2.5 s later start a copy of 5,000 bytes, and then start the daemon.
+With a pause in place of the crash it succeeds.
+
+**Cause,** by reading. After a crash the kernel's size is unknown, from 0 up. `vouch_for_size` (`fuse-coherence/src/lapse.rs`) then counts all of the file as hidden, and `check_copy` (`fuse/src/ops/gate/copies.rs`) refuses.
+
+**Not fixed yet.** The fix to try: peek at the kernel's size before the first refresh after a crash.
+
+**Test.** It has none.

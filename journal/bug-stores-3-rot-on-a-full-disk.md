@@ -1,0 +1,14 @@
+# stores-3: rot on a full disk is never mended (open)
+
+**Found by** an outside tester of stores and collection (a model).
+
+**How it showed.** After 200 s `fsck` still said "only 2 of 3 good copies", and no trio had moved, though six disks were 96% free. `status` did say that data was at risk. It showed in 2 runs of 2.
+
+**To repeat it.** Start seven nodes on disks of 600 MiB, and save 60 files of 300,000 bytes. Fill one disk to 96% with another file. Overwrite four bytes in every 300,000 of its segments, and run `fsck`. With room on that disk, all is mended in seconds.
+
+**Cause.** `mend` (`store/src/mend.rs`) writes the new copy before it frees the bad one, and that is refused at the reserve (`store/src/shelf/append.rs`).
+The council moves a trio off a full node only if that member is incomplete (`council/src/plan/trios.rs`), and this one is complete but in doubt.
+
+**Not fixed yet.** The fix to try: let a mend use the reserve, or the damaged copy's own place. Move a trio whose full member has not vouched for it for a minute.
+
+**Test.** It has none.

@@ -1,0 +1,13 @@
+# upgrade-7: a workstation never mounts again once its seeds are retired (open)
+
+**Found by** an outside tester of the operator's tools (a model).
+
+**How it showed.** It worked until its next start; a reload is fine. Then it waited, and its log ended with `starting`. `drain` gave no warning, and `status` exited with 0. It showed in 2 runs of 2.
+
+**To repeat it.** Start five storage nodes and a workstation. Add five more, and drain and stop the first five. Stop the workstation, and start it. If one of the first five is kept, it mounts.
+
+**Cause.** `baton/src/enrol/desk.rs` picks the seeds once: at most the ten lowest-numbered storage nodes. A workstation stores no later map (`rpc/src/council.rs`).
+
+**Not fixed yet.** The fix to try: keep the last council's addresses in the data directory, and log that no seed answers.
+
+**Test.** It has none.
