@@ -57,7 +57,7 @@ impl Drop for Retrieval<'_> {
 impl Filesystem {
     /// Call it with each write-back.
     pub(super) fn note_held_pages(&self, request: &Request, args: &IoIn) {
-        if request.unique & FIRST_UNIQUE != 0 || !self.caches.features.waits_for_write_backs() {
+        if self.is_retrieval(request) || !self.caches.features.waits_for_write_backs() {
             return;
         }
         let (bytes, held) =
@@ -117,10 +117,14 @@ impl Filesystem {
         Ok(())
     }
 
+    pub fn is_retrieval(&self, request: &Request) -> bool {
+        self.held_pages.retrievals.borrow().contains_key(&request.unique)
+    }
+
     /// Gives a retrieved page a handle to be written through. Any other request is left as it is.
     pub(super) fn admit_retrieval(&self, request: &Request, op: Op) -> (Op, Option<Retrieval<'_>>) {
         let (io, data) = match op {
-            Op::Write(io, data) if request.unique & FIRST_UNIQUE != 0 => (io, data),
+            Op::Write(io, data) if self.is_retrieval(request) => (io, data),
             op => return (op, None),
         };
         let (ino, ends) =

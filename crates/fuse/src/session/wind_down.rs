@@ -111,6 +111,7 @@ impl Server {
             // A release must not be overtaken by the request with which we mark the queue's end.
             Op::Forget(_) | Op::Release { .. } => true,
             Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER == 0 && is_purging(),
+            Op::Write(..) if self.filesystem.is_retrieval(request) => true,
             Op::Write(io, _) if self.filesystem.may_continue_a_call(request, io) => true,
             Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 && is_purging(),
             // Only this daemon knows how the create went.
