@@ -15,7 +15,17 @@ Two nodes that remove directories in one parent each have its lock while they wa
 | Drop the name by a notification | It needs no walk, but could hit a new directory of that name. It is used only below a parent that has gone too. |
 | Look at `/proc` first, and do nothing if nobody works there | That is a look at every thread for each directory of an `rm -r`, and misses a `chdir` that is under way. Not built. |
 
-**Cost,** not timed. Each `rmdir` takes another round trip, and a push to each mount that may have met the directory. That is every mount if it is older than its shard's leader. Walks through the parent on the remover's node wait meanwhile.
+**What went wrong.** At first such an `rmdir` took 0.41 s. The other mount asked the directory's own shard, which waits that long for the remover to catch up by itself. Now it also asks for the name, which recalls the remover's tokens.
+`places::most_removals_of_directories_that_another_mount_has_cached_are_quick` guards that.
+
+**Cost.** Each `rmdir` takes another round trip, and a push to each mount that may have met the directory. That is every mount if it is older than its shard's leader. Walks through the parent on the remover's node wait meanwhile.
+Medians of 24 calls in ms, in two runs of each development build, with five nodes on four cores of an overloaded machine:
+
+| The directories are | Before | After |
+|---|---|---|
+| known to no other mount | 2.7, 4.3 | 3.3, 7.5 |
+| cached on four others | 3.8, 5.6 | 21, 22 |
+| the same, and three nodes remove them from one parent | 9.1, 12 | 62, 83 |
 
 **Tests.** `coherence`: `places::a_working_directory_loses_its_path_when_another_mount_removes_or_replaces_it` and `places::a_mount_that_has_missed_the_removal_of_a_working_directory_catches_up`. Both failed before.
 

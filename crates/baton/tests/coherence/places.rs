@@ -188,6 +188,22 @@ fn a_working_directory_loses_its_path_when_another_mount_removes_or_replaces_it(
     }
 }
 
+/// Most are on another shard than their parent. That shows a removal after 0.4 s, unless it is hurried.
+#[test]
+fn most_removals_of_directories_that_another_mount_has_cached_are_quick() {
+    const DIRS: usize = 40;
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    let is_quick = |name: &String| {
+        fs::create_dir(there.join(name)).and_then(|()| fs::metadata(here.join(name))).unwrap();
+        let began = Instant::now();
+        fs::remove_dir(there.join(name)).unwrap();
+        began.elapsed() < Duration::from_millis(400)
+    };
+    let quick = (0..DIRS).map(|it| it.to_string()).filter(is_quick).count();
+    assert!(quick > DIRS / 2, "{quick} were");
+}
+
 #[test]
 fn a_mount_that_has_missed_the_removal_of_a_working_directory_catches_up() {
     let cluster = Cluster::up();

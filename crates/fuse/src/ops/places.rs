@@ -63,7 +63,7 @@ impl Filesystem {
     pub async fn push_place(&self, ino: Ino) {
         self.caches.set_abandoned(ino, false);
         if self.caches.keeps_id(ino) {
-            match self.client.stat(ino).await {
+            match self.stat_pushed(ino).await {
                 Err(Errno::STALE) | Ok(Attr { nlink: 0, .. }) => {
                     return self.push_removal(ino).await;
                 }

@@ -7,9 +7,10 @@
 use std::{ffi::OsStr, future::pending, os::unix::ffi::OsStrExt, time::Duration};
 
 use baton_host::race;
-use baton_wire::{Errno, Ino, timing::WINDOW};
+use baton_wire::{Errno, Ino, fs::Attr, timing::WINDOW};
+use futures::future::join;
 
-use super::{Filesystem, parents::path_along};
+use super::{Filesystem, Result, parents::path_along};
 
 /// A lookup that takes longer may be waiting for the parent's lock.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(5);
@@ -17,6 +18,21 @@ const LOOKUP_PATIENCE: Duration = Duration::from_millis(5);
 const LIFETIME_OVER: Duration = WINDOW.saturating_mul(2);
 
 impl Filesystem {
+    /// A directory's own shard shows its removal only once the remover has given its tokens in the parent back.
+    /// That waits 0.4 s for the remover's call to end, unless somebody asks for them.
+    pub(super) async fn stat_pushed(&self, ino: Ino) -> Result<Attr> {
+        let ask_for_tokens = async {
+            self.host().sleep(LOOKUP_PATIENCE).await;
+            if let Some((parent, name)) = self.caches.place_of(self.caches.own_node(ino)) {
+                let parent = self.caches.ino_of(parent);
+                let _either_way =
+                    join(self.client.lookup(parent, &name), self.client.stat(parent)).await;
+            }
+            pending().await
+        };
+        race(self.client.stat(ino), Box::pin(ask_for_tokens)).await.into_inner()
+    }
+
     /// An `rmdir` here may have the parent's lock, and be waiting for the remover's mount in the same way.
     /// So the remover waits long only for the sake of a program that works in the directory.
     pub(super) async fn push_removal(&self, ino: Ino) {
