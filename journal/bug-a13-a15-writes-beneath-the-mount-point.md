@@ -32,7 +32,8 @@ Files that already lie there are left alone, and named in the log. They may be t
 
 **Cost.** The mount point cannot be removed until `chattr -i`. A read of the bare directory still finds it empty.
 
-**Left.** If fstab names another mount point than `node.toml`, and that cannot hold the flag or has directories in it, it is open from boot until `mount` runs.
+**Mount points in fstab.** One that `node.toml` did not name, and that could not hold the flag or had directories in it, was open from boot until `mount` ran.
+The unit now seals every entry of type `baton` (`the_mount_points_in_fstab_are_sealed_at_boot`, which runs the command and not the unit). A node that is not root still seals nothing.
 
 **Tests.** `guards/mounting.rs`, which failed with 0.1.0. The units were also run once under a user instance of systemd 252: the start timed out with the cluster down, the unit stayed
 `activating`, became active when the others came, and lived through a reload and a `kill -9`. **Not run:** a real boot, and `x-systemd.automount`, since the kernel that we test on has no autofs.

@@ -17,6 +17,9 @@
 An empty list denies everything by the letter. But the RFC has the mode follow the list, so a server that shows 644 beside one is going by the mode, and the mode is kept.
 Without `DELETE_CHILD`, each file's own list says who may delete it. The sticky bit is the nearest thing to that. Inheritable entries become a default list, or files made after the move would be open to those who were denied.
 
+Over NFSv3 such a list cannot be seen at all, so a copy could be open to a user whom it denied. `import` refuses a mount of that type, also below its source, unless `--no-hidden-acls` is given.
+That costs existing scripts a flag. `a_source_on_nfs3_is_imported_only_if_its_permissions_are_vouched_for` uses an edited mount table. Denials of `stat` and `chmod` are still lost.
+
 ## Catching up
 
 [A10](bug-a10-import-skipped-damaged-copies.md) made every run read both sides, which for 60 TB is as long as the first copy. Now a file is read only if it is small, if its ctime is not

@@ -109,7 +109,7 @@ enum Command {
     Manual(manual::Args),
     /// Run at boot and by `mount.baton`, so that no program can write beneath the mount point
     #[command(hide = true)]
-    Seal(node::Settings),
+    Seal(node::seal::Args),
     /// Started by a node, to watch over its mount
     #[command(hide = true)]
     Supervise,
@@ -149,7 +149,7 @@ fn main() -> ExitCode {
         Command::Fsck(args) => fsck::run(&args),
         Command::Bench(args) => baton_bench::run(args),
         Command::Check(args) => baton_check::run(args),
-        Command::Seal(settings) => node::seal(&settings),
+        Command::Seal(args) => node::seal::run(&args),
         Command::Supervise => node::supervise(),
         Command::HoldBarriers => node::hold_barriers(),
         Command::DelaySuspends => node::delay_suspends(),

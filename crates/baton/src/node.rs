@@ -5,6 +5,7 @@ mod ending;
 mod port;
 pub mod powers;
 mod roles;
+pub mod seal;
 pub mod successor;
 mod web;
 
@@ -110,17 +111,6 @@ fn check_places(config: &Config) -> Result<()> {
         places::check_snapshots(&config.data_dir, &config.credentials, mount, snapshots)?;
     }
     places::check(&config.data_dir, &config.credentials, config.mount.as_deref())
-}
-
-/// Prints the options that the mount will show.
-pub fn seal(settings: &Settings) -> Result<ExitCode> {
-    logging::start("warn");
-    let config = settings.apply_to(&Config::read(&settings.config)?)?;
-    if let Some(mount) = &config.mount {
-        places::make_mount_point(mount)?;
-        println!("{}", config.mount_options);
-    }
-    Ok(ExitCode::SUCCESS)
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {

@@ -27,6 +27,11 @@ pub fn is_snapshot(device: u64) -> io::Result<bool> {
     has_type(device, &["fuse.baton-snapshot"])
 }
 
+/// Or on NFS before version 4.
+pub fn is_nfs3(device: u64) -> io::Result<bool> {
+    has_type(device, &["nfs"])
+}
+
 fn has_type(device: u64, types: &[&str]) -> io::Result<bool> {
     let number = format!("{}:{}", major(device), minor(device));
     let table = fs::read("/proc/self/mountinfo")?;
@@ -38,7 +43,7 @@ fn has_type(device: u64, types: &[&str]) -> io::Result<bool> {
 }
 
 /// The kernel writes a space, a tab, a newline or a backslash as `\` and three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
+pub fn unescape(field: &[u8]) -> PathBuf {
     let mut parts = field.split(|byte| *byte == b'\\');
     let mut path = parts.next().unwrap_or_default().to_vec();
     for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {

@@ -61,6 +61,9 @@ pub struct Args {
     /// Read every file that has been copied before, and replace those that differ or cannot be read
     #[arg(long, conflicts_with = "check")]
     verify: bool,
+    /// Copy from NFSv3 too: its server has no NFSv4 or Windows lists, which NFSv3 would not show
+    #[arg(long)]
+    no_hidden_acls: bool,
     /// How many files to copy at once
     #[arg(long, short, default_value_t = 32)]
     jobs: usize,
@@ -74,6 +77,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         Ok((real, held))
     };
     let (from, original) = find(&args.source)?;
+    let vets_mounts = !args.check && !args.no_hidden_acls;
+    if vets_mounts {
+        ensure_lists_show(&original)
+            .with_context(|| format!("cannot import {}", from.display()))?;
+    }
     let wanted = std::path::absolute(&args.destination)?;
     let missing = wanted.parent().zip(wanted.file_name()).filter(|_| !wanted.exists());
     let (mut to, mut top) = find(missing.map_or(&wanted, |(parent, _)| parent))?;
@@ -99,6 +107,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             from: &from,
             top: &top,
             verifies: args.verify,
+            vets_mounts,
             left_behind: &left_behind,
             unread: &unread,
             first_copies,
@@ -131,6 +140,7 @@ struct Import<'a> {
     /// The destination.
     top: &'a Held,
     verifies: bool,
+    vets_mounts: bool,
     left_behind: &'a Mutex<Tally>,
     /// How many earlier copies were judged by their attributes alone.
     unread: &'a AtomicU64,
@@ -152,7 +162,11 @@ impl Import<'_> {
             &original.names()?,
             |name| path.join(name),
             |name| {
+                let device = original.metadata.dev();
                 let (path, original) = (path.join(name), original.child(name)?);
+                if self.vets_mounts && original.metadata.dev() != device {
+                    ensure_lists_show(&original)?;
+                }
                 self.account_for(&path, &original);
                 visit(&path, name, &original)
             },
@@ -291,6 +305,16 @@ impl Import<'_> {
 
     fn count_bytes(&self, Held { metadata, .. }: &Held) {
         self.pass.bar.inc(if metadata.is_file() { metadata.len() } else { 0 });
+    }
+}
+
+fn ensure_lists_show(original: &Held) -> io::Result<()> {
+    match mounts::is_nfs3(original.metadata.dev())? {
+        true => Err(io::Error::other(
+            "NFSv3 hides a server's NFSv4 and Windows access control lists, so the copies may be open \
+             to users whom those deny. Mount it with NFSv4, or add --no-hidden-acls if it has none",
+        )),
+        false => Ok(()),
     }
 }
 

@@ -181,6 +181,20 @@ fn a_catch_up_sees_look_alike_files_in_a_renamed_directory() {
     );
 }
 
+/// The tests' kernel has no NFS client, so the command is shown a mount table that says so.
+#[test]
+fn a_source_on_nfs3_is_imported_only_if_its_permissions_are_vouched_for() {
+    run(
+        &Cluster::up(),
+        r#"mkdir -p src/old; mount -t tmpfs filer src/old; trap 'umount -l src/old' EXIT
+        echo secret >src/old/file; sed 's/ - tmpfs filer / - nfs filer /' /proc/self/mountinfo >table
+        import() { unshare -m sh -c 'mount --bind table /proc/$$/mountinfo && exec baton import "$@"' - "$@"; }
+        fails NFSv3 import src/old mnt/0/old; fails NFSv3 import src mnt/0/all
+        test -z "$(find mnt/1 -name file)"
+        import --no-hidden-acls src mnt/0/all; diff -r src mnt/1/all"#,
+    );
+}
+
 #[test]
 fn a_name_cannot_forge_a_line_of_the_report_of_an_import() {
     run(

@@ -73,6 +73,17 @@ fn a_mount_point_that_cannot_be_made_immutable_is_sealed_too() {
     run(&Cluster::up(), script);
 }
 
+#[test]
+fn the_mount_points_in_fstab_are_sealed_at_boot() {
+    let script = r#"
+        mkdir 'my farm'; trap "chattr -i 'my farm'" EXIT
+        printf '%s\n' " #old $PWD/old baton" "/dev/sda $PWD/disk ext4" "bad $PWD/fstab baton" \
+            " conf/0/node.toml $PWD/my\040farm baton _netdev 0 0" >fstab
+        fails "$PWD/fstab" baton seal --config conf/0/node.toml --fstab fstab
+        fails 'not permitted' touch 'my farm/frame'; test ! -e old -a ! -e disk"#;
+    run(&Cluster::up(), script);
+}
+
 /// systemd runs no helper for a path that has anything mounted on it, so this is left to a service.
 #[test]
 fn a_tree_in_fstab_is_mounted_at_boot_although_its_mount_point_is_covered() {
