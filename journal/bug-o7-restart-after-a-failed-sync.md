@@ -20,6 +20,8 @@ A segment is reconciled only if it has an unconfirmed slot, which a failed sync 
 and 2 ms if none of it was, as after a boot.
 
 **Not covered.** A failed sync of a directory. On ext4 with a journal we expect that to leave the file system read-only; without one, nothing here makes the kernel read the directory again.
+That was shown with shell commands on such a file system: after a failed sync, later syncs succeeded, and the device lacked the new name. Linking the file again and syncing did put the name there.
+But `e2fsck` then took its inode for an unused one, and offered to clear the entry. So relinking at each start is no fix, and was not built.
 
 **Tests.** `bytes_that_a_failed_sync_left_in_memory_are_dropped_or_refused` on the real kernel, with a page that is mapped. In the simulator,
 `a_restart_after_a_failed_sync_vouches_only_for_what_is_on_the_device` and `a_store_that_restarts_after_a_failed_sync_lists_only_what_is_on_the_device`. On real mounts, `baton check run failed-syncs`.

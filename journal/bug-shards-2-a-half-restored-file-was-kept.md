@@ -10,6 +10,9 @@
 
 **Options.** Refusing the fix in the shard would need a new level, and the repair would never finish. The clone cannot be filled again, since it does not record its original.
 
+**A whole clone** that a repair names keeps the mark `u64::MAX` as the start of its tail. An append then overflowed, which panics in a debug build, and in a release asks the mount to compact a backwards range.
+The shard now wraps on purpose, as the released replicas do, and the mount ignores such a range (`a_restored_file_whose_shard_has_forgotten_only_its_name_is_kept_and_takes_appends`).
+
 **Cost.** None.
 
 **Test.** `a_restored_file_whose_shard_has_forgotten_half_of_it_is_listed_as_lost`.

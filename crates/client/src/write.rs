@@ -368,6 +368,9 @@ impl Client {
 
     /// Moves a stretch of appended records out of the shard and into a chunk.
     async fn compact(&self, session: SessionId, ino: Ino, from: u64, to: u64) -> Result<()> {
+        if from >= to {
+            return Ok(());
+        }
         let to = to.min(from.saturating_add(CHUNK_MAX as u64));
         let (attr, runs) = self.committed_runs(ino, from, to).await?;
         let parts = self.fetch(&runs, from, to.min(attr.size)).await.map_err(|_| Errno::AGAIN)?;

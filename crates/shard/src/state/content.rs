@@ -111,7 +111,9 @@ pub fn append(
     let inode = draft.modify_content(ino, draft.now)?;
     inode.attr.size = end;
     let is_inline = matches!(data, Data::Inline(_));
-    let compact = (is_inline && end - inode.tail >= TAIL_MAX).then_some((inode.tail, end));
+    // The tail of a clone that a repair has named starts beyond its end.
+    let compact =
+        (is_inline && end.wrapping_sub(inode.tail) >= TAIL_MAX).then_some((inode.tail, end));
     if compact.is_some() || !is_inline {
         inode.tail = end;
     }

@@ -1,6 +1,6 @@
 //! What other shards were halfway through when a refounded one forgot its part.
 
-use baton_wire::restore::MakeClone;
+use baton_wire::restore::{MakeClone, MakeGraft};
 
 use super::*;
 use crate::snapshots::FINISH_AND_RESOLVE;
@@ -74,5 +74,30 @@ fn a_restored_file_whose_shard_has_forgotten_half_of_it_is_listed_as_lost() {
 
         let loss = Problem::LostInode { path: "./g".into(), ino, is_directory: false };
         assert_eq!(destroy_and_repair(cluster, &lost).await, [loss]);
+    });
+}
+
+#[test]
+fn a_restored_file_whose_shard_has_forgotten_only_its_name_is_kept_and_takes_appends() {
+    tell(0, 12, async |cluster| {
+        let mount = cluster.mount(cluster.add(None));
+        let (far, lost, behind) = make_far(cluster, &mount).await;
+        mount.put(far, &name("f"), 0, vec![1; 1 << 20].into()).await.unwrap();
+        let reader = cluster.snapshots().await;
+        let (snapshot, is_late) = (reader.take("before").await.unwrap(), Cell::new(false));
+        cluster.world.set_filter(move |it| {
+            is_late.set(is_late.get() || it.method() == MakeGraft::METHOD);
+            let is_late = is_late.get() && behind.contains(&it.to.node);
+            if it.to.role == Role::Shard && is_late { Verdict::Drop } else { Verdict::Pass }
+        });
+        reader.restore(snapshot, &["far", "f"].map(name), &[name("g")]).await.unwrap();
+        let ino = mount.lookup(ROOT, &name("g")).await.unwrap().unwrap();
+
+        let kept = Problem::Recounted { path: "./g".into(), ino };
+        assert_eq!(destroy_and_repair(cluster, &lost).await, [kept]);
+        let handle = mount.open(ino, true).await.unwrap();
+        mount.append(ino, handle, vec![1].into()).await.unwrap();
+        mount.close(handle).await.unwrap();
+        assert!(mount.get(ino).await.unwrap() == vec![1; (1 << 20) + 1]);
     });
 }
