@@ -73,6 +73,15 @@ fn a_copy_overwrites_none_of_its_sources() {
 }
 
 #[test]
+fn of_two_sources_that_are_merged_the_later_wins() {
+    Cluster::up().sh("mkdir -p {base,patch}/tex
+        for n in 1 2 3 4; do head -c 3M /dev/urandom >base/tex/$n; seq 300000 >patch/tex/$n; done
+        for out in mnt/0/{1..5}; do
+            mkdir $out; baton cp -r base/. patch/tex $out; diff -r patch $out
+        done");
+}
+
+#[test]
 fn two_files_are_copied_onto_hard_links_only_if_they_are_equal() {
     Cluster::up().sh(&format!(
         r#"{PRELUDE}

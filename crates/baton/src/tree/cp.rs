@@ -72,14 +72,18 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         jobs.push(job);
     }
     let pass = Pass::run(Progress::Bytes(&args.sources), args.jobs, |pass| {
-        pass.each(
-            &jobs,
-            |job| job.path.into(),
-            |job| {
-                let [from, to] = job.ends.each_ref().map(|(dir, path)| (dir, split(path).1));
-                entry(pass, &overlaps, job.path, job.kind, from, to)
-            },
-        );
+        // `dir/.` is copied into the same directory as the others, and may have their names in it.
+        let is_apart = |job: &Job| split(&job.ends[1].1).1 != ".";
+        for jobs in jobs.chunk_by(|one, next| is_apart(one) && is_apart(next)) {
+            pass.each(
+                jobs,
+                |job| job.path.into(),
+                |job| {
+                    let [from, to] = job.ends.each_ref().map(|(dir, path)| (dir, split(path).1));
+                    entry(pass, &overlaps, job.path, job.kind, from, to)
+                },
+            );
+        }
     })?;
     Ok(pass.summarize("Copied"))
 }
