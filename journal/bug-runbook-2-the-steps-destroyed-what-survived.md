@@ -11,10 +11,10 @@
 **Cause.** The steps overwrote and deleted by lists that were not whole, and their test had no links, moves or later changes. An outside tester of shards (a model) found one more gap, shards-1:
 of the files that share a chunk after `baton restore`, `fsck` listed one.
 
-**Fix.** `fsck` lists every name of every file that has a ruined chunk. One recipe serves both cases. It copies only the listed paths, keeps each damaged file beside its replacement,
+**Fix.** `fsck` lists every name of every file that has a ruined chunk. One recipe serves both cases. It copies only the listed paths, moves each damaged file aside,
 and leaves the directories' modes alone. Deleting is a later step of its own. The nightly backup refuses to run from a recovery until that step, since it would mirror the loss into the vault.
 
-**Options.** Moving damaged files into `lost+found` would hide them from their owners, and crosses the edges of quotas. Copying all that the tree lacks needs no list, but brings back what was deleted or moved on purpose.
+**Options.** Copying all that the tree lacks needs no list, but brings back what was deleted or moved on purpose.
 Having `import` refuse a newer destination would change what a catch-up does, and the recipe no longer uses it.
 
 **Cost.** 100 lookups for each nightly backup. `fsck` holds an entry for each further file that shares a chunk.

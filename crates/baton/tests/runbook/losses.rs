@@ -62,7 +62,7 @@ impl Studio {
         model::read(&self.dir().join("tree"), |name| {
             name.starts_with("lost+found")
                 || name == UNSAVED
-                || name.to_string_lossy().contains(".damaged-")
+                || name.to_string_lossy().starts_with("damaged.")
         })
     }
 }
@@ -83,13 +83,42 @@ fn restoring_ruined_files_brings_back_all_their_names_and_touches_nothing_else()
     assert_same(&studio.in_place(), &saved);
     studio.sh(&format!(
         r#"[ -e tree/{UNSAVED} ]
-        [ $(find tree/ -name '*.damaged-*' -printf . | wc -c) = $((3 * ${{#AWKWARD[@]}})) ]"#
+        [ $(find tree/damaged.* -type f -printf . | wc -c) = $((3 * ${{#AWKWARD[@]}})) ]"#
     ));
 
     studio.clear_up();
+    studio.sh("find tree/damaged.* -type d -delete");
     assert_same(&studio.model("tree"), &saved);
     studio.back_up();
     assert_same(&studio.model("vault"), &saved);
+}
+
+#[test]
+fn ruined_files_with_the_longest_names_are_restored_within_a_tight_quota() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir tree/show
+        for n in {1..9}; do head -c 70000 /dev/urandom > tree/show/$(printf %0255d $n); done
+        baton quota set /show --bytes 850000");
+    studio.back_up();
+    studio.ruin("vault/show");
+    studio.restore();
+    studio.clear_up();
+    assert_same(&studio.in_place(), &studio.model("vault"));
+}
+
+#[test]
+fn the_backup_keeps_a_moved_file_that_it_cannot_read_and_all_that_goes_after_a_failure() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir tree/draft; head -c 70000 /dev/urandom | tee frame > tree/draft/frame");
+    studio.back_up();
+    studio.ruin("vault/draft");
+    fs::write(studio.dir().join("nightly"), recipe("Backing up", "NEW=failing")).unwrap();
+    studio.sh("mv tree/{draft,final}; export THEN BACKUP LAST
+        refused 'rsync error' bash nightly; cmp frame vault/draft/frame
+        rm -r tree/final; echo undone > tree/top");
+    studio.back_up();
+    studio.sh("cmp frame before-backup-*/draft/frame; grep -q texture before-backup-*/top");
+    assert_same(&studio.model("vault"), &studio.model("tree"));
 }
 
 #[test]
@@ -119,9 +148,10 @@ fn lost_directories_are_restored_and_what_survived_below_them_is_kept() {
         !voters[1..].contains(&voters[0])
     });
     let (shot, lost) = shot.map(|it| (format!("tree/{it}"), studio.voters(&it))).unwrap();
-    studio.sh(&format!("echo notes > {shot}/notes; head -c 70000 /dev/urandom > {shot}/out/frame"));
+    studio.sh(&format!("echo notes | tee {shot}/notes > {shot}/out/todo; head -c 70000 /dev/urandom > {shot}/out/frame"));
     studio.back_up();
-    let out = studio.sh(&format!("echo today > {shot}/out/log; stat -c %i {shot}/out"));
+    let out = studio
+        .sh(&format!("mv {shot}/out/{{todo,done}}; chmod 700 {shot}/out; stat -c %i {shot}/out"));
     let saved = studio.model("tree");
     studio.ruin(&format!("{shot}/out"));
     studio.destroy_and_recover(&lost);
@@ -132,6 +162,7 @@ fn lost_directories_are_restored_and_what_survived_below_them_is_kept() {
     studio.sh(&format!("rm -r {shot}/out; mv tree/lost+found/{} {shot}/out", out.trim()));
     studio.restore();
     studio.clear_up();
+    assert_eq!(studio.sh(&format!("stat -c %a {shot}/out")), "700\n");
     // Some hard links may have had one name in a lost directory.
     let contents = |it: Model| BTreeSet::from_iter(it.into_iter().map(|it| (it.0, it.1.contents)));
     assert_eq!(contents(studio.in_place()), contents(saved));
