@@ -79,6 +79,15 @@ impl Caches {
             || self.names.borrow().directories.values().any(|directory| directory.evictions > 0)
     }
 
+    /// Whether one of those threads may be waiting for this inode.
+    pub fn may_want_locks_of(&self, ino: Ino) -> bool {
+        let is_left_alone = |it: &mut Inode| {
+            let is_mended = it.settling || it.purging > 0 || it.has_knocks() || it.has_rises();
+            it.told().kind == baton_wire::fs::Kind::File && !is_mended && it.followed.is_none()
+        };
+        self.with_inode(ino, is_left_alone) != Some(true)
+    }
+
     pub fn is_purging(&self) -> bool {
         [&self.page_threads, &self.bypass_threads, &self.rise_threads, &self.borrowers]
             .iter()

@@ -49,6 +49,7 @@ const FIRST_VERSION: u64 = 1;
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
 const BIRTHS_LIMIT: Duration = Duration::from_secs(1);
+const SAVE_POLL: Duration = Duration::from_millis(10);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(45);
@@ -417,19 +418,38 @@ impl Mount {
     async fn stop(&mut self) {
         self.save_births().await;
         let wound_down = self.session.wind_down(PATIENCE).await;
-        if let Err(error) = &wound_down {
-            tracing::warn!(%error, "stopping all the same; writes that were not synced may be lost");
-        }
         let holders = &self.filesystem.holders;
         if self.caches.purge_last_pages().await && wound_down.is_ok() {
             holders.estate.note_purged();
         }
         let must_stay = geteuid().is_root() && holders.are_any(&self.client);
         let end = if must_stay { mount::abort } else { mount::unmount };
-        match end(&self.mountpoint) {
+        let ended = end(&self.mountpoint);
+        if let Err(error) = &wound_down {
+            match self.save_last_writes().await {
+                true => tracing::warn!(%error, "stopping all the same"),
+                false => {
+                    tracing::warn!(%error, "stopping all the same; writes that were not synced may be lost")
+                }
+            }
+        }
+        match ended {
             Ok(()) => self.leave(wound_down.is_ok()).await,
             Err(error) => tracing::warn!(%error, "leaving the session to run out"),
         }
+    }
+
+    /// Once the mount has ended, no more can come. False if the cluster has not confirmed them all.
+    async fn save_last_writes(&self) -> bool {
+        let (host, client) = (&self.caches.host, &self.client);
+        let give_up = host.now() + PATIENCE;
+        while !client.save_all() {
+            if !client.is_renewing() || host.now() > give_up {
+                return false;
+            }
+            host.sleep(SAVE_POLL).await;
+        }
+        true
     }
 
     async fn leave(&self, is_purged: bool) {

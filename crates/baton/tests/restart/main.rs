@@ -1,5 +1,6 @@
 //! Restarting, replacing and stopping the daemon under programs that have files open.
 
+mod busy;
 #[path = "../common/mod.rs"]
 mod common;
 mod crashes;

@@ -2,15 +2,15 @@
 //!
 //! New requests are parked, while those under way finish and buffers are committed. But work under
 //! way can need a parked request: dropping a name waits for whoever has its directory locked. So
-//! when that is possible and the moment does not come, the parked requests are let through, and
-//! the next ones are parked in their turn.
+//! when that is possible and the moment does not come, the requests that may be in the way are let
+//! through. Their programs go on until they come to one that is in nobody's, so the load dies down.
 
 use std::{io, time::Duration};
 
 use baton_fuse_coherence::DOOR;
 use baton_fuse_proto::{
     abi::flag,
-    request::{Op, Request},
+    request::{self, Op, Request},
 };
 use baton_fuse_sys::caller;
 use baton_host::{Either, race};
@@ -23,8 +23,12 @@ use crate::{barrier::Barriers, ops::Gatekeeper};
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// How long requests stay parked while one of our threads may be waiting for them.
 const PARKED_BRIEFLY: Duration = Duration::from_millis(20);
-/// The same while we only wait for the cluster. One slow file must not stop all the others.
-const PARKED_AT_MOST: Duration = Duration::from_secs(3);
+/// All are let through once no call has begun or ended for this long. We may be wrong about which are in the
+/// way of our threads, and one slow file must not stop all the others.
+const STUCK_BEHIND_HELPERS: Duration = Duration::from_secs(1);
+const STUCK: Duration = Duration::from_secs(3);
+/// The same while the calls under way are getting on.
+const PARKED_AT_MOST: Duration = Duration::from_secs(12);
 
 impl Session {
     /// After `Ok`, and until the next await, the kernel has no lifetimes, every write is saved, and
@@ -41,7 +45,8 @@ impl Session {
             Either::Right(Err(_)) => return too_long("the kernel has not dropped its caches"),
             Either::Right(Ok(())) => {}
         }
-        let mut parked_at = host.now();
+        let [mut parked_at, mut sifted_at, mut moved_at] = [host.now(); 3];
+        let mut unfinished = 0;
         self.server.take_from_gate(Some(0));
         tracing::debug!("the kernel caches nothing; new calls now wait");
         loop {
@@ -53,7 +58,12 @@ impl Session {
                 return too_long(obstacle);
             }
             let is_needed = filesystem.caches().has_helpers_at_work();
-            if host.now() - parked_at > if is_needed { PARKED_BRIEFLY } else { PARKED_AT_MOST } {
+            if std::mem::replace(&mut unfinished, self.server.unfinished.get()) != unfinished {
+                moved_at = host.now();
+            }
+            let is_stuck =
+                host.now() - moved_at > if is_needed { STUCK_BEHIND_HELPERS } else { STUCK };
+            if is_stuck || host.now() - parked_at > PARKED_AT_MOST {
                 tracing::debug!(
                     obstacle,
                     calls = self.parked.len(),
@@ -61,9 +71,22 @@ impl Session {
                 );
                 self.server.replay(std::mem::take(&mut self.parked));
                 self.server.take_from_gate(Some(1));
-                parked_at = host.now();
+                [parked_at, moved_at] = [host.now(); 2];
+            } else if is_needed && host.now() - sifted_at > PARKED_BRIEFLY {
+                self.clear_the_way();
+                sifted_at = host.now();
             }
         }
+    }
+
+    fn clear_the_way(&mut self) {
+        let is_in_the_way = |message: &mut Bytes| {
+            request::decode(message)
+                .is_some_and(|(request, op)| self.server.may_be_in_the_way(&request, &op))
+        };
+        let in_the_way = self.parked.extract_if(.., is_in_the_way).collect();
+        self.server.replay(in_the_way);
+        self.server.take_from_gate(Some(1));
     }
 
     fn obstacle(&self) -> Option<&'static str> {
@@ -100,6 +123,23 @@ impl Session {
 impl Server {
     fn take_from_gate(&self, rounds: Option<usize>) {
         self.filesystem.gatekeeper.iter().for_each(|keeper| keeper.take_only(rounds));
+    }
+
+    /// Whether the caller may have a lock of the kernel's that one of our threads wants.
+    fn may_be_in_the_way(&self, request: &Request, op: &Op) -> bool {
+        let is_wanted = || self.filesystem.caches().may_want_locks_of(request.ino);
+        match op {
+            Op::Open(_)
+            | Op::Flush(_)
+            | Op::TestLock(_)
+            | Op::Lock { .. }
+            | Op::Interrupt { .. } => false,
+            Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER == 0,
+            Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 || is_wanted(),
+            Op::SetAttr(_) | Op::Fallocate(_) | Op::Fsync { .. } => is_wanted(),
+            Op::GetAttr(args) => args.flags & flag::GETATTR_HANDLE == 0,
+            _ => true,
+        }
     }
 
     /// Whether our own threads may be waiting for this request. A purge that had to wait for each
