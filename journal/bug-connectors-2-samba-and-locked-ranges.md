@@ -26,3 +26,10 @@ A save that is refused half way, for a lock that was taken after its truncation,
 
 **Tests.** In `gateways`, `the_samba_recipe_shares_data_owners_and_locks_with_other_nodes` found the file empty before, and `samba_does_not_read_half_of_an_update_that_was_locked_after_its_test` read `ba`.
 A first form of the second raced a real server for 30 s, passed without the fix, and was dropped. Both of the tester's cases pass.
+
+**What its tester (a model) found.**
+
+- rights-2, a regression: with nobody locking, 1 to 3% of fetches beside a save were refused, for the mount's own lock. Tests for locks, and the mount's other such locks, now wait those out.
+  `samba_finds_no_lock_where_nobody_has_taken_one` failed before. A program's `F_SETLK` can still meet one.
+- rights-1, open: a fetch of 1 MiB can still get half of a locked update, and one that is 8 KiB shorter cannot. The kernel splits a larger read, and each part is checked alone.
+  The fix to try is one version and one test for all the parts of a call, as appends have one token. It has no test.

@@ -22,7 +22,7 @@ That covers creates, links, unlinks, renames, truncations by name, `touch` and `
 
 **What is left,** by reading.
 
-- A hidden caller, as through `io_uring`, has the kernel's verdict taken on trust if the answer depends on its other groups, if it is user 0, or if it was sent back for that inode in the last minute.
+- A hidden caller, as through `io_uring`, has the kernel's verdict taken on trust if the answer depends on its other groups, if it is user 0, if it truncates or sets an attribute, or if it was sent back for that inode in the last minute.
   So a `chmod` that lands between the kernel's check and the daemon's look can still miss it.
 - An `open` is not judged again (X6), nor are the directories above the one that changes, which a local file system does not hold either.
 - The simulator's model of names has no users yet.
@@ -30,3 +30,8 @@ That covers creates, links, unlinks, renames, truncations by name, `touch` and `
 **Cost.** About 20 bytes in each such entry. A caller that the mode does not plainly allow costs one to four reads of `/proc`. A `chgrp` of a file that others have cached waits for them, as a `chown` does.
 
 **Tests.** `permissions` in `guards`. Three failed before: the race, at its 18th round; the sticky directory; and the old descriptor. The fourth shows that harmless `chmod`s fail no call.
+
+**What its tester (a model) found.**
+
+- rights-3, a regression: `fsetxattr` through `io_uring` gave `ESTALE` to a user who relied on a capability, since a call through a descriptor has no second try. The kernel's verdict now stands there. This has no test.
+- rights-4: a rename within a sticky directory used the first name's premise for both. That is fixed, and the test of sticky directories failed for it before. A hidden caller's `CAP_FOWNER` is still not seen.

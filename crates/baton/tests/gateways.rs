@@ -118,3 +118,19 @@ own = os.open("mnt/0/scene", os.O_RDWR); fcntl.fcntl(own, fcntl.F_OFD_SETLK, who
 os.ftruncate(own, 1); assert os.pread(own, 2, 0) == b"b"'
     "#);
 }
+
+#[test]
+fn samba_finds_no_lock_where_nobody_has_taken_one() {
+    Cluster::up().sh(r#"
+        python3 -c 'import fcntl, os, struct
+with open("/proc/self/comm", "w") as name: name.write("smbd")
+whole = lambda kind: struct.pack("hhqqq", kind, 0, 0, 0, 0)
+saver = os.fork(); scene = os.open("mnt/0/scene", os.O_RDWR | os.O_CREAT)
+def test(kind): assert fcntl.fcntl(scene, fcntl.F_OFD_GETLK, whole(kind)) == whole(fcntl.F_UNLCK)
+if saver == 0:
+    for _ in range(200): os.ftruncate(scene, 0); test(fcntl.F_WRLCK); os.pwrite(scene, b"scene", 0); os.fsync(scene)
+    os._exit(0)
+while not (ended := os.waitpid(saver, os.WNOHANG))[0]: test(fcntl.F_RDLCK); os.pread(scene, 5, 0)
+assert ended[1] == 0'
+    "#);
+}

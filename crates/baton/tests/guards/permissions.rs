@@ -85,6 +85,8 @@ for call in (lambda: os.unlink("mnt/0/tmp/theirs"), lambda: os.rename("mnt/0/tmp
     os.mknod("mnt/1/tmp/theirs"); os.chown("mnt/1/tmp/theirs", 2, 2)
     assert outcome(as_user(call)) == errno.EPERM
     assert outcome(as_user(call, capabilities=ACT_AS_OWNER)) == 0
+os.mknod("mnt/1/tmp/third"); os.chown("mnt/1/tmp/third", 3, 3)
+assert outcome(as_user(lambda: os.rename("mnt/0/tmp/moved", "mnt/0/tmp/third"), capabilities=ACT_AS_OWNER)) == 0
 "#,
     );
 }

@@ -108,7 +108,7 @@ impl Filesystem {
     ) -> Result {
         let lock = self.as_meant(request, convert::lock(args)?).await?;
         self.note_lock_test(request);
-        let conflict = self.client.test_lock(Handle(args.handle), lock).await?;
+        let conflict = self.programs_lock(Handle(args.handle), lock).await?;
         self.answer(request, &convert::lock_out(conflict))
     }
 

@@ -87,7 +87,8 @@ impl Filesystem {
         if !is_allowed && caller::is_visible(request) {
             return Err(Errno::ACCES);
         }
-        let is_likely = verdict.is_none() || uid == 0;
+        // A call through a descriptor has no second try.
+        let is_likely = verdict.is_none() || uid == 0 || matches!(act, Act::Write(_));
         // The kernel checks that against the owner that it last heard of, and never tries it again.
         if !is_allowed && !is_likely && matches!(act, Act::Touch(_)) {
             return Err(Errno::ACCES);

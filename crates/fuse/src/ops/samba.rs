@@ -4,7 +4,7 @@
 //! a file with no test at all. No setting of its own changes that. So the mount knows its server by name, and
 //! does the rest. A program that takes the name only makes its own calls stricter.
 
-use std::future::pending;
+use std::{future::pending, time::Duration};
 
 use baton_client::Handle;
 use baton_fuse_proto::{abi, request::Request};
@@ -12,6 +12,7 @@ use baton_fuse_sys::caller;
 use baton_wire::{
     Errno,
     fs::{Lock, LockFamily, LockMode},
+    timing::PATIENCE,
 };
 use bytes::Bytes;
 
@@ -21,6 +22,7 @@ use super::{Filesystem, Result};
 const IN_USE: Errno = Errno(libc::ETXTBSY);
 /// Our own locks have owners below this. The kernel's are addresses that it has scrambled over 64 bits.
 const OUR_OWNERS: u64 = 1 << 24;
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 impl Filesystem {
     /// Only with `strict locking` does Samba test for locks. Other nodes are spared a look at each reader's name.
@@ -88,8 +90,14 @@ impl Filesystem {
             return work.await;
         }
         let lock = Lock { owner: (request.unique % OUR_OWNERS) | 1, pid: request.pid, ..lock };
-        let locked = self.client.lock(handle, lock, false, pending()).await;
-        locked.map_err(|error| if error == Errno::AGAIN { IN_USE } else { error })?;
+        let give_up = self.host().now() + PATIENCE;
+        loop {
+            match self.client.lock(handle, lock, false, pending()).await {
+                Err(Errno::AGAIN) if self.host().now() > give_up => return Err(IN_USE),
+                Err(Errno::AGAIN) => self.check_unlocked(handle, lock).await?,
+                locked => break locked?,
+            }
+        }
         let outcome = work.await;
         self.client.lock(handle, Lock { mode: LockMode::Unlock, ..lock }, false, pending()).await?;
         outcome
@@ -100,9 +108,22 @@ impl Filesystem {
         self.client.range_owners_through(handle).into_iter().find(|it| *it >= OUR_OWNERS)
     }
 
+    /// A lock that stands in the way of this one. Those that mounts take for Samba are brief, and are waited out.
+    pub(super) async fn programs_lock(&self, handle: Handle, lock: Lock) -> Result<Option<Lock>> {
+        let give_up = self.host().now() + PATIENCE;
+        loop {
+            match self.client.test_lock(handle, lock).await? {
+                Some(ours) if ours.owner < OUR_OWNERS && self.host().now() < give_up => {
+                    self.host().sleep(LOOK_EVERY).await
+                }
+                conflict => return Ok(conflict),
+            }
+        }
+    }
+
     async fn check_unlocked(&self, handle: Handle, lock: Lock) -> Result {
         let owner = self.clients_owner(handle).unwrap_or(0);
-        self.client.test_lock(handle, Lock { owner, ..lock }).await?.map_or(Ok(()), |_| Err(IN_USE))
+        self.programs_lock(handle, Lock { owner, ..lock }).await?.map_or(Ok(()), |_| Err(IN_USE))
     }
 }
 

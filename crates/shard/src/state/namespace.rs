@@ -130,7 +130,8 @@ pub fn rename(
             from: old,
         });
         // The victim goes before the names do: it may be the very directory that `moved` leaves.
-        let owner = required_owner(&to_dir, caller);
+        // Within one directory the two names still have a premise each.
+        let owner = required_owner(&to_dir, (caller.0, caller.1.get(1..).unwrap_or_default()));
         steps.extend(other.map(|Entry { ino, .. }| match mode {
             RenameMode::Exchange => {
                 Step::Move { ino, to: (from.0, from.1.cookie()), owner, project: left, from: new }
