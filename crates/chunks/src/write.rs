@@ -142,7 +142,12 @@ impl Writer {
             let is_full = matches!(failure, Failure::Refused(_, PutRefusal::Full));
             if is_full || self.is_cluster_full(may_overdraw) {
                 self.last_out_of_room.set(Some(self.now()));
-                return Errno::NOSPC;
+                // Buffered writes can wait for a store that is away.
+                return if may_overdraw && self.would_have_room() {
+                    Errno::IO
+                } else {
+                    Errno::NOSPC
+                };
             }
             tracing::error!(%ino, "could not store a chunk: {failure}");
             Errno::IO
@@ -346,6 +351,14 @@ impl Writer {
         let with_room =
             stores.iter().filter(|node| !self.peers.is_full(**node, now, may_overdraw)).count();
         with_room < COPIES && stores.len() >= COPIES
+    }
+
+    /// Whether a trio would have room, if every store answered.
+    fn would_have_room(&self) -> bool {
+        let mut stores = self.stores();
+        self.atlas.with(|map| stores.retain(|node| map.nodes[node].has_room_for_chunks()));
+        stores.retain(|node| !self.peers.is_full(*node, self.now(), false));
+        stores.len() >= COPIES
     }
 
     fn stores(&self) -> Vec<NodeId> {

@@ -137,6 +137,8 @@ struct Mount {
     /// One unit for each buffered byte.
     dirty: Gate,
     survey: Cell<room::Survey>,
+    /// The bytes that have been written to files that may be under quotas.
+    spent: Cell<u64>,
     /// How often a buffered commit has finished, or a long one has gone further.
     commits: Cell<u64>,
     line: line::Line,
@@ -171,6 +173,7 @@ impl Client {
             files: RefCell::default(),
             waiters: RefCell::default(),
             survey: Cell::default(),
+            spent: Cell::default(),
             commits: Cell::default(),
             line: Default::default(),
             traffic: RefCell::default(),

@@ -34,7 +34,7 @@ impl Client {
 
     /// Recalling a listing drops only absences from the kernel, so it vouches only for those. A
     /// present name that lacks its own token is asked for again, which brings one.
-    fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
+    pub(crate) fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
         let end = self.window()?;
         let cache = self.0.cache.borrow();
         cache.name(dir, name, end).or_else(|| cache.listed(dir, name, end).filter(Option::is_none))
@@ -79,7 +79,11 @@ impl Client {
     }
 
     /// Gives the attributes too, if they came with the name.
-    async fn ask_for_name(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
+    pub(crate) async fn ask_for_name(
+        &self,
+        dir: Ino,
+        name: &Name,
+    ) -> Result<(Option<Entry>, Option<Attr>)> {
         let commits = self.0.commits.get();
         let whole = self.cached(dir, |inode| inode.entries.as_ref().map(drop)).is_none();
         let query = Query::Lookup { dir, name: name.clone(), whole };
@@ -134,6 +138,12 @@ impl Client {
         Expected { victim, cached }: Expected,
         caller: Caller,
     ) -> Result<(Entry, Option<Entry>)> {
+        if dir != to_dir {
+            Box::pin(self.commit_before_move(dir, name)).await?;
+            if mode == RenameMode::Exchange {
+                Box::pin(self.commit_before_move(to_dir, to_name)).await?;
+            }
+        }
         let session = self.session().await?;
         let names = [Token::Name(dir, name.clone()), Token::Name(to_dir, to_name.clone())];
         let (mut touched, target) = (self.touched_by(dir, name), self.touched_by(to_dir, to_name));

@@ -5,19 +5,16 @@ use std::{cell::Cell, time::Duration};
 use baton_host::Time;
 use baton_wire::{
     Ino,
-    fs::INLINE_MAX,
-    map::{ClusterMap, NodeInfo, Standing},
+    fs::{INLINE_MAX, Name},
+    map::ClusterMap,
     room::{self, Allowance},
     shard::Answer,
-    store::COPIES,
 };
 
 use crate::{Client, Result, files::File, request::view_of};
 
 /// Others use up a quota too. After this long a write goes through, and its answer brings a new allowance.
 const BELIEVE_FOR: Duration = Duration::from_secs(1);
-/// More than a store keeps in reserve, and takes in before the mounts hear of it.
-const UNSURE_PER_STORE: u64 = 16 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -32,6 +29,8 @@ pub(crate) struct Heard {
     allowance: Allowance,
     allocated: u64,
     at: Time,
+    /// What the mount had spent by then, and has since on this file.
+    spent: u64,
 }
 
 /// What a version of the map says of the room for buffers, in bytes of one copy.
@@ -39,21 +38,17 @@ pub(crate) struct Heard {
 pub(crate) struct Survey {
     map_version: u64,
     overdraft: u64,
-    unsure: u64,
     mounts: u64,
 }
 
 impl Survey {
     fn of(map: &ClusterMap) -> Self {
-        // A silent store counts: too few of them is an outage, which buffered writes wait out.
-        let has_room = |it: &&NodeInfo| it.stores && it.standing != Standing::Removed && !it.full;
-        let stores = map.nodes.values().filter(has_room);
+        let stores = map.nodes.values().filter(|it| it.has_room_for_chunks());
         let overdrafts = Vec::from_iter(stores.map(|it| room::overdraft(it.capacity)));
         let mounts = map.sessions.values().filter(|it| it.incarnation > it.expired_through);
         Self {
             map_version: map.version,
-            unsure: overdrafts.len() as u64 * UNSURE_PER_STORE / COPIES as u64,
-            overdraft: storable(overdrafts),
+            overdraft: room::storable(overdrafts),
             mounts: mounts.count() as u64,
         }
     }
@@ -66,22 +61,17 @@ impl Survey {
     }
 }
 
-/// How much is sure to fit into these spaces, wherever its chunks are put. Too few of them for a trio may
-/// be left unused, and the others each with a gap that is too small.
-fn storable(mut spaces: Vec<u64>) -> u64 {
-    spaces.sort_unstable();
-    spaces.iter().rev().skip(COPIES - 1).sum::<u64>() / (COPIES as u64 + 1)
-}
-
 impl Client {
     /// How much this mount may buffer in all. Nothing if the stores are full.
     pub(crate) fn share_of_stores(&self) -> u64 {
-        let Survey { overdraft, unsure, mounts, .. } =
-            Survey::current(&self.0.survey, &self.0.map.get());
+        let Survey { overdraft, mounts, .. } = Survey::current(&self.0.survey, &self.0.map.get());
         if overdraft == 0 || self.0.chunks.has_run_out() {
             return 0;
         }
-        overdraft.saturating_add(self.usage().free.saturating_sub(unsure)) / mounts.max(1)
+        if self.0.host.level().get() < room::LEVEL {
+            return u64::MAX;
+        }
+        overdraft.saturating_add(self.0.session.borrow().spare) / mounts.max(1)
     }
 
     pub(crate) fn is_within_allowance(&self, file: &File, len: usize, source: Source) -> bool {
@@ -94,9 +84,39 @@ impl Client {
             (Allowance::Bytes(allowed), Source::Call(offset)) => {
                 let size = buffer.size.max(offset.unwrap_or(buffer.size) + len as u64);
                 let growth = size.saturating_sub(heard.allocated).min(buffer.bytes() + len as u64);
+                // Any other file may be under the same quota.
+                let allowed = allowed.saturating_sub(self.0.spent.get() - heard.spent);
                 growth == 0 || growth <= allowed && self.0.host.now() < heard.at + BELIEVE_FOR
             }
             _ => true,
+        }
+    }
+
+    /// Takes a write off the allowances of the mount's other files.
+    pub(crate) fn spend(&self, file: &File, len: usize) {
+        match file.buffer.borrow_mut().as_mut().and_then(|it| it.heard.as_mut()) {
+            Some(Heard { allowance: Allowance::Unlimited, .. }) => return,
+            Some(heard) => heard.spent += len as u64,
+            None => {}
+        }
+        self.0.spent.update(|spent| spent + len as u64);
+    }
+
+    /// A quota weighs only what has been committed. The file also needs a new allowance afterwards.
+    pub(crate) async fn commit_before_move(&self, dir: Ino, name: &Name) -> Result<()> {
+        if self.0.map.get().quotas.is_empty() {
+            return Ok(());
+        }
+        let entry = match self.cached_entry(dir, name) {
+            Some(entry) => entry,
+            None => self.ask_for_name(dir, name).await?.0,
+        };
+        match entry.and_then(|it| self.file_if_open(it.ino)) {
+            Some(file) if file.writers.get() > 0 || file.has_unsaved_writes() => {
+                self.give_back(&file);
+                self.drain(&file).await
+            }
+            _ => Ok(()),
         }
     }
 
@@ -106,7 +126,12 @@ impl Client {
             (&mut *file.buffer.borrow_mut(), view_of(answer, file.ino))
         {
             let (allowance, allocated) = (view.allowance, view.attr.allocated);
-            buffer.heard = Some(Heard { allowance, allocated, at: self.0.host.now() });
+            buffer.heard = Some(Heard {
+                allowance,
+                allocated,
+                at: self.0.host.now(),
+                spent: self.0.spent.get(),
+            });
         }
     }
 
@@ -125,16 +150,5 @@ impl Client {
         let end = offset.unwrap_or(attr.size).saturating_add(len as u64);
         let may_grow = end > attr.size || attr.allocated < attr.size;
         Ok(may_grow && attr.allocated + len as u64 > INLINE_MAX as u64)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn two_large_spaces_make_no_room_for_three_copies() {
-        assert!((1..=30).contains(&storable(vec![900, 10, 900, 20])));
-        assert_eq!(storable(vec![900, 900]), 0);
     }
 }

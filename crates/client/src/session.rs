@@ -48,6 +48,7 @@ pub(crate) struct Session {
     /// How long the council has been tried in vain.
     pub(crate) unanswered: Duration,
     pub(crate) usage: Usage,
+    pub(crate) spare: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -346,7 +347,7 @@ impl Client {
         if renewal.opens_window {
             (session.heard_until, session.is_renewal_awaited) = (sent + WINDOW, false);
         }
-        session.usage = renewal.usage;
+        (session.usage, session.spare) = (renewal.usage, renewal.spare);
         drop(session);
         self.0.map.heard_at(sent);
         self.0.kernel.window_moved(window_end);

@@ -302,6 +302,7 @@ impl Client {
         memory: Permit,
     ) -> Result<u64> {
         let file = &open.file;
+        self.spend(file, data.len());
         let mut slot = file.buffer.borrow_mut();
         let buffer = slot.as_mut().ok_or(Errno::IO)?;
         let offset = offset.unwrap_or(buffer.size);
@@ -333,6 +334,7 @@ impl Client {
             false => Place::Any,
         };
         open.check()?;
+        self.spend(file, data.len());
         let mut runs = Runs::default();
         runs.lay(Extent { offset: offset.unwrap_or(0), data: Data::Inline(data) });
         let mut extents = self.store(session, ino, &runs, place).await?;

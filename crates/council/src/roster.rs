@@ -7,6 +7,7 @@ use baton_wire::{
     NodeId, TrioId,
     council::{Soundness, Usage},
     map::{ClusterMap, Standing, TrioInfo, TrioMember},
+    room,
     timing::LEASE,
 };
 
@@ -252,6 +253,15 @@ impl Roster {
             *size = bytes.max(*size);
         }
         sizes
+    }
+
+    /// What can still be stored by the time that the mounts hear of it.
+    pub fn spare(&self, map: &ClusterMap) -> u64 {
+        /// More than a store keeps in reserve, and takes in meanwhile.
+        const UNSURE: u64 = 16 << 30;
+        let stores = map.nodes.iter().filter(|(_, info)| info.has_room_for_chunks());
+        let reports = stores.filter_map(|(node, _)| self.last_report(*node));
+        room::storable(reports.map(|it| it.free.saturating_sub(UNSURE)).collect())
     }
 
     /// Counts the nodes that are staying. One that has yet to report to this leader is taken to

@@ -79,6 +79,9 @@ pub struct Renewal {
     /// caches nothing, so that nobody has to wait for a window to end when it stops.
     pub opens_window: bool,
     pub usage: Usage,
+    /// What all mounts together may [buffer](crate::room), besides the stores' overdraft.
+    #[serde(with = "crate::Since::<8>")]
+    pub spare: u64,
 }
 
 /// Bytes that programs can store, after replication.

@@ -6,7 +6,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Level;
+use crate::{
+    Level,
+    map::{NodeInfo, Standing},
+    store::COPIES,
+};
 
 /// An earlier release's mounts buffer whatever room there is, so their commits have to be judged.
 pub const LEVEL: Level = Level(8);
@@ -31,4 +35,32 @@ pub fn reserve(capacity: u64) -> u64 {
 /// The part of the reserve that buffered writes may take.
 pub fn overdraft(capacity: u64) -> u64 {
     reserve(capacity) / 4
+}
+
+/// How much is sure to fit into these spaces, wherever its chunks are put. Too few of them for a trio may
+/// be left unused, and the others each with a gap that is too small.
+pub fn storable(mut spaces: Vec<u64>) -> u64 {
+    spaces.sort_unstable();
+    spaces.iter().rev().skip(COPIES - 1).fold(0_u64, |sum, it| sum.saturating_add(*it))
+        / (COPIES as u64 + 1)
+}
+
+impl NodeInfo {
+    /// A silent store counts: too few of them is an outage, which buffered writes wait out.
+    pub fn has_room_for_chunks(&self) -> bool {
+        self.stores
+            && matches!(self.standing, Standing::Active | Standing::Maintenance)
+            && !self.full
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_large_spaces_make_no_room_for_three_copies() {
+        assert!((1..=30).contains(&storable(vec![900, 10, 900, 20])));
+        assert_eq!(storable(vec![900, 900]), 0);
+    }
 }

@@ -123,3 +123,10 @@ with open(\"mnt/0/show/frame\", \"r+b\") as file, mmap.mmap(file.fileno(), 0) as
     pages[:] = b\"A\" * len(pages)'");
     assert!(fs::read(cluster.mount(1).join("show/frame")).unwrap() == vec![b'A'; 20 * MIB]);
 }
+
+#[test]
+fn two_large_disks_let_nobody_buffer_more_than_three_small_ones_hold() {
+    let cluster = Small::up(&[256, 256, 256, 200 << 10, 200 << 10]);
+    cluster.sh("mkdir mnt/0/show; for disk in data/[012]; do fallocate -l 180M $disk/filler; done");
+    write_until_refused(&cluster, 0, false, ErrorKind::StorageFull);
+}

@@ -111,6 +111,7 @@ impl Leader {
             roster.tick(state.map(), listened);
             self.revocations.borrow_mut().forget_old(now);
             self.usage.set(roster.usage(state.map()));
+            self.spare.set(roster.spare(state.map()));
             let is_missed = |&node| (MISSED_AFTER..LEASE).contains(&roster.silence(node));
             let is_calm = leases.longest_silence_of_a_store(state.map()) < MISSED_AFTER
                 && !state.map().nodes.keys().any(is_missed);

@@ -11,6 +11,7 @@ use baton_wire::{
         Renewal, Revoke, Straggler,
     },
     map::Standing,
+    room,
     timing::LEASE,
 };
 
@@ -122,6 +123,7 @@ impl Leader {
             opens_window: needs_window || gets_windows(self.council.state().map(), node),
             update: self.council.state().history.since(renew.have),
             usage: self.usage.get(),
+            spare: if self.host().level().get() >= room::LEVEL { self.spare.get() } else { 0 },
         })
     }
 

@@ -1,11 +1,11 @@
-//! `EDQUOT` comes only when there is no room, and what is moved or restored into a quota fits.
+//! Nothing is refused while there is room, and what is let in fits.
 
 use std::cell::{Cell, RefCell};
 
 use baton_sim::{Mount, name};
 use baton_snapshot::NotRestored;
 use baton_wire::{Call, Errno, Ino, NodeId, fs::RenameMode, quota::ShareAccounts};
-use baton_world::Verdict;
+use baton_world::{DiskFaults, Verdict};
 use futures::future::{join, join_all, join3};
 
 use crate::{
@@ -182,5 +182,62 @@ fn a_file_is_judged_even_if_its_last_move_has_yet_to_reach_its_directory() {
         };
         let outcomes = join3(stage.shift(ROOT, "f", via), moving, releasing).await;
         assert_eq!(outcomes, (Ok(()), Err(Errno::DQUOT), ()));
+    });
+}
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn files_that_were_opened_together_and_are_written_in_turn_stay_within_a_quota() {
+    play_once(0, async |stage| {
+        let (top, mut files) = (stage.mkdir(ROOT, "top").await, Vec::new());
+        stage.limit(top, Some(10 * MIB), None).await;
+        for label in ["a", "b", "c"] {
+            files.push(stage.a.create(top, &name(label), 0).await.unwrap());
+        }
+        let mut accepted = 0;
+        for (ino, handle) in files {
+            for offset in (0..5).map(|it| it * MIB) {
+                let outcome =
+                    stage.a.write(ino, handle, offset, vec![1; MIB as usize].into()).await;
+                accepted += u64::from(outcome.is_ok());
+            }
+            stage.a.close(handle).await.unwrap();
+        }
+        assert_eq!(accepted, 10);
+    });
+}
+
+#[test]
+fn a_file_that_is_moved_before_its_close_is_weighed_with_its_buffered_writes() {
+    play(async |stage| {
+        let top = stage.mkdir(ROOT, "top").await;
+        stage.limit(top, Some(BIG - 1), None).await;
+        let (ino, handle) = stage.b.create(ROOT, &name("f"), 0).await.unwrap();
+        stage.b.write(ino, handle, 0, big(1)).await.unwrap();
+        assert_eq!(stage.shift(ROOT, "f", top).await, Err(Errno::DQUOT));
+        stage.b.close(handle).await.unwrap();
+    });
+}
+
+#[test]
+fn buffered_writes_wait_for_a_dead_store_that_has_room() {
+    play_once(0, async |stage| {
+        let world = &stage.world;
+        for node in [0, 1].map(NodeId) {
+            world
+                .set_disk_faults(node, DiskFaults { capacity: 128 * MIB, ..DiskFaults::default() });
+            world.sleep(5 * SECOND).await;
+            let filling = vec![1; (world.disk(node).space().unwrap().free - 7 * MIB) as usize];
+            world.disk(node).open("filler", true).unwrap().write_at(&filling, 0).unwrap();
+        }
+        world.sleep(10 * SECOND).await;
+        let (ino, handle) = stage.a.create(ROOT, &name("f"), 0).await.unwrap();
+        world.kill(NodeId(4));
+        stage.a.write(ino, handle, 0, vec![1; 4 * MIB as usize].into()).await.unwrap();
+        world.sleep(90 * SECOND).await;
+        stage.start(NodeId(4));
+        stage.a.close(handle).await.unwrap();
+        assert_eq!(stage.b.stat(ino).await.unwrap().size, 4 * MIB);
     });
 }
