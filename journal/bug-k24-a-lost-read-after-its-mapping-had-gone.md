@@ -9,4 +9,4 @@ After a reload that is assumed of each file that has pages, and has had such a d
 
 **Cost.** K24's needless `EIO` can now also meet a file that is no longer mapped, but has stayed open. Why a record outlives its page is still not known.
 
-**Test.** `calls`: `pins::foreign::a_lost_foreign_read_is_reported_though_its_mapping_has_gone_and_the_witness_has_no_room`. It can fail only before Linux 6.10. On 6.1 its `fsync` succeeded in one run of two with 0.3.0's daemon, and gives `EIO` now.
+**Test.** `calls`: `pins::foreign::a_lost_foreign_read_is_reported_though_its_mapping_has_gone_and_the_witness_has_no_room`. It can fail only before Linux 6.10. On 6.1 its `fsync` succeeded in two runs of three without the fix, and gives `EIO` now. We do not know why the third gave it.

@@ -7,7 +7,7 @@
 **Cause.** A new term voids a shard's tokens, and `forget_all` purged every open file with them. So did a revocation, and a change that was given up.
 But the pages of a file that is open for storing are [owned](one-owner-of-storable-pages.md). The log names their owner, so every leader has them yielded before their bytes change, and they never rested on a token.
 
-The test met this because a new cluster hands most shards to their preferred leaders after a second, which is when `baton dev up` returns. In 25 starts on one core, the last new term came less than 0.6 s before
+The test met this because a new cluster hands most shards to their preferred leaders after a second, which is when `baton dev up` returns. In 25 starts on one core, the last new term came shortly before
 that 24 times, and 0.9 s after it once. The logs of the failed run do not show terms, so for that run this is an inference.
 
 **Fix.** `forget_all` spares owned pages. They go when the session or the daemon ends (`Kernel::yield_all`). A change that is given up may have been made, so it purges its own file.

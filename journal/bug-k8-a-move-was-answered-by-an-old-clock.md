@@ -18,4 +18,4 @@ But the next move had to wait for that round to end, and its push read the same 
 **Cost.** Beside such a job, each rename of a directory that its node knows takes 2 s. Before, all but the first returned at once, and wrongly.
 
 **Test.** `coherence`: `places::a_working_directory_follows_moves_beside_a_starved_caller_in_another_directory`, whose second move showed the old path before.
-A first form starved a real thread, and passed without the fix.
+A first form starved a real thread, and passed without the fix. The finder's case now shows no old path in 44 renames.

@@ -11,7 +11,7 @@
 
 **Cost.** A reload waits for such a thread, and gives up after its usual time.
 
-**Test.** `mappings`: `gate::a_starved_copy_during_a_lapse_reports_no_old_end`, which got 0 before. It shows the daemon a starved thread through a mock of `/proc`.
+**Test.** `mappings`: `gate::a_starved_copy_during_a_lapse_reports_no_old_end`, which got 0 before. It shows the daemon a starved thread through a mock of `/proc`. In the finder's case the starved copier now gets K3's `EPERM`.
 
 ## What is left
 
