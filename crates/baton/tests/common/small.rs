@@ -29,7 +29,8 @@ impl Deref for Small {
 }
 
 impl Small {
-    /// Five nodes, whose disks are full but for the stores' reserve and about this many MiB.
+    /// Five nodes, whose disks are full but for the stores' reserve and about this many MiB. Within the
+    /// last 4 of those, a store says that it is full.
     pub fn with_room(mib: usize) -> Self {
         const RESERVE_MIB: usize = 26;
         let small = Self::up(&[512; 5]);

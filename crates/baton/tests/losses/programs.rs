@@ -27,7 +27,7 @@ const SQLITE: &str = r#"
 import os, sqlite3
 db = sqlite3.connect("mnt/0/work/db")
 db.executescript("pragma cache_size = 10; create table frames (n, pixels); create index by_n on frames (n)")
-for n in range(1, 21):
+for n in range(1, 1 + int(os.environ.get("TRANSACTIONS", 20))):
     with db:
         db.executemany("insert into frames values (?, randomblob(5000))", [[n]] * 50)
         if n == 10:
@@ -86,6 +86,10 @@ fn meets(script: &str, fault: Fault) {
     assert!(run(&farm, script, || fault.strike(&farm)), "the program failed before the fault");
 }
 
+fn outgrows(cluster: &Cluster, script: &str) {
+    run(cluster, &format!("export TRANSACTIONS=400; {script}"), || ());
+}
+
 macro_rules! through_each_fault {
     ($($program:ident: $script:expr, $room_mib:expr);*) => {$(
         mod $program {
@@ -110,16 +114,16 @@ macro_rules! through_each_fault {
             fn is_told_the_truth_at_a_quota() {
                 let cluster = Cluster::up();
                 cluster.sh(&format!("mkdir mnt/0/work; baton quota set /work --bytes {}M", $room_mib));
-                run(&cluster, $script, || ());
+                outgrows(&cluster, $script);
             }
 
             #[test]
             fn is_told_the_truth_in_a_full_cluster() {
-                run(&Small::with_room($room_mib / 2), $script, || ());
+                outgrows(&Small::with_room($room_mib / 2), $script);
             }
         }
     )*};
 }
 
 // Each is given fewer MiB than it needs.
-through_each_fault!(shell: SHELL, 1; sqlite: SQLITE, 4; postgresql: POSTGRESQL, 30);
+through_each_fault!(shell: SHELL, 1; sqlite: SQLITE, 24; postgresql: POSTGRESQL, 30);
