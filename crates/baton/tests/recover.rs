@@ -43,7 +43,7 @@ fn destroy_and_recover(cluster: &Cluster, lost: &[usize]) -> (String, Vec<String
     let (tree, other) = (mounts.next().unwrap(), mounts.next().unwrap());
     let restoring = recipes("Restoring what was lost", "");
     let printed = cluster.sh(&format!(
-        "exec 2>&1; set +e; LOST='{names}' TREE={} BACKUP=$PWD/backup\n{}
+        "exec 2>&1; set +e; LOST='{names}' TREE={} LAST=last BACKUP=$PWD/backup\n{}
         baton fsck --removed > restore.txt; baton fsck --lost >> restore.txt
         ({})\n{}\nbaton fsck --wait 3600",
         tree.display(),

@@ -47,9 +47,25 @@ impl Studio {
         self.sh(&format!("set +e; {steps}\n[ $? = 1 ]"));
     }
 
-    /// Twice, since it says that it can be.
-    fn restore(&self) {
-        (0..2).for_each(|_| drop(self.sh(&recipe(RESTORING, ""))));
+    /// Twice, since it says that it can be. Gives the paths that it missed, for which alone it may fail.
+    fn restore(&self) -> String {
+        fs::write(self.dir().join("restore"), recipe(RESTORING, "")).unwrap();
+        self.sh("export TREE BACKUP
+            for _ in 1 2; do
+                rm -f missed.txt
+                if bash restore >&2; then [ ! -s missed.txt ]; else [ $? = 1 -a -s missed.txt ]; fi
+            done
+            cat missed.txt")
+    }
+
+    /// Makes a shot, and gives the nodes whose loss it does not survive. The root and its `out` do.
+    fn doomed_shot(&self) -> (String, String) {
+        let shot = (0..200).map(|number| format!("#{number}")).find(|shot| {
+            self.sh(&format!("mkdir -p tree/{shot}/out"));
+            let voters = [shot, &format!("{shot}/out"), ""].map(|it| self.voters(it));
+            !voters[1..].contains(&voters[0])
+        });
+        shot.map(|it| (format!("tree/{it}"), self.voters(&it))).unwrap()
     }
 
     fn clear_up(&self) {
@@ -79,7 +95,7 @@ fn restoring_ruined_files_brings_back_all_their_names_and_touches_nothing_else()
     ["tree/today", "vault/lib"].into_iter().for_each(|dir| studio.ruin(dir));
     saved.remove(Path::new(UNSAVED));
 
-    studio.restore();
+    assert_eq!(studio.restore(), format!("./{UNSAVED}\n"));
     assert_same(&studio.in_place(), &saved);
     studio.sh(&format!(
         r#"[ -e tree/{UNSAVED} ]
@@ -141,13 +157,7 @@ fn a_lost_root_is_restored_and_the_backup_is_left_alone_until_then() {
 #[test]
 fn lost_directories_are_restored_and_what_survived_below_them_is_kept() {
     let studio = Studio::up(8);
-    let mut shots = (0..200).map(|number| format!("#{number}"));
-    let shot = shots.find(|shot| {
-        studio.sh(&format!("mkdir -p tree/{shot}/out"));
-        let voters = [shot, &format!("{shot}/out"), ""].map(|it| studio.voters(it));
-        !voters[1..].contains(&voters[0])
-    });
-    let (shot, lost) = shot.map(|it| (format!("tree/{it}"), studio.voters(&it))).unwrap();
+    let (shot, lost) = studio.doomed_shot();
     studio.sh(&format!("echo notes | tee {shot}/notes > {shot}/out/todo; head -c 70000 /dev/urandom > {shot}/out/frame"));
     studio.back_up();
     let out = studio
@@ -166,4 +176,18 @@ fn lost_directories_are_restored_and_what_survived_below_them_is_kept() {
     // Some hard links may have had one name in a lost directory.
     let contents = |it: Model| BTreeSet::from_iter(it.into_iter().map(|it| (it.0, it.1.contents)));
     assert_eq!(contents(studio.in_place()), contents(saved));
+}
+
+#[test]
+fn a_lost_directory_that_was_renamed_since_the_backup_is_reported_and_stays_in_the_vault() {
+    let studio = Studio::up(8);
+    let (shot, lost) = studio.doomed_shot();
+    studio.sh(&format!("echo notes > {shot}/notes"));
+    studio.back_up();
+    studio.sh(&format!("mv {shot} tree/final"));
+    studio.destroy_and_recover(&lost);
+    assert_eq!(studio.restore().lines().filter(|it| *it == "./final").count(), 1);
+    studio.clear_up();
+    studio.back_up();
+    studio.sh("grep -q notes before-backup-*/*/notes");
 }
