@@ -225,11 +225,12 @@ impl Leader {
     pub(super) fn choose_home(&self) -> Option<ShardId> {
         let (map, now) = (self.map.get(), self.host().now());
         let shunned = self.transactions.shunned_until.borrow();
-        let is_fit = |shard, info: &ShardInfo| {
+        let is_fit = |shard: &ShardId, info: &ShardInfo| {
             info.leader.and_then(|node| map.nodes.get(&node)).is_some_and(|node| !node.silent)
+                && self.fitness.room.may_grow(*shard)
                 && shunned.get(shard).is_none_or(|until| *until <= now)
         };
-        let mut fit = map.shards.iter().filter(|(shard, info)| is_fit(*shard, info));
+        let mut fit = map.shards.iter().filter(|(shard, info)| is_fit(shard, info));
         let choice = self.host().random_below(fit.clone().count() as u64);
         fit.nth(choice as usize).map(|(shard, _)| *shard).filter(|shard| *shard != self.shard)
     }

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_wire::shard::Refusal;
+use baton_wire::{Errno, shard::Refusal};
 use futures::future::join_all;
 
 use super::{
@@ -16,7 +16,7 @@ use crate::{
         Command,
         change::Sighting,
         draft::Stall,
-        intents::{self, Intent, Prepare, TxnId},
+        intents::{self, Intent, Prepare, TxnId, Vote},
         links,
         steps::Step,
     },
@@ -74,7 +74,10 @@ impl Leader {
                 let expiry = self.records().expiries().fenced;
                 return Ok(Ballot::Cast { vote: intent.vote, expiry });
             }
-            if self.map.is_cut_off() {
+            let is_cramped = !self.fitness.room.may_grow(self.shard);
+            let adds_name = |step: &Step| matches!(step, Step::Bind { was: None, to: Some(_), .. });
+            // A new directory then stays on its parent's shard.
+            if self.map.is_cut_off() || is_cramped && intents::is_birth(steps) {
                 return Err(Refusal::Unavailable);
             }
             let (now, steps) = (self.host().wall_clock(), steps.clone());
@@ -92,6 +95,11 @@ impl Leader {
                     self.host().sleep(YIELD).await
                 }
                 Err(Stall::Stale) => return Ok(Ballot::Stale),
+                // An objection that is not logged holds no claim, but room is no fact that a claim could hold.
+                Ok(Ok(_)) if is_cramped && prepare.steps.iter().any(adds_name) => {
+                    let vote = Vote { index: 0, outcome: Err(Errno::NOSPC) };
+                    return Ok(Ballot::Cast { vote, expiry: self.records().expiries().fenced });
+                }
                 Ok(_) if !must_yield => {
                     let sender = self.sender_of(&proposal);
                     let waited_for = self.clear(sender, &draft.footprint, &mut pins).await;

@@ -220,7 +220,7 @@ pub fn forget(records: Records, txns: &[TxnId]) {
     txns.iter().for_each(|txn| records.delete(txn.key(Space::Decision)));
 }
 
-fn is_birth(steps: &[Step]) -> bool {
+pub fn is_birth(steps: &[Step]) -> bool {
     matches!(steps, [Step::Bear { .. }])
 }
 

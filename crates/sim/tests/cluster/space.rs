@@ -3,7 +3,12 @@
 use std::collections::BTreeMap;
 
 use baton_sim::name;
-use baton_wire::{NodeId, snapshot::DropSnapshot};
+use baton_wire::{
+    Errno, Ino, NodeId,
+    fs::{Kind, RenameMode},
+    snapshot::DropSnapshot,
+};
+use baton_world::DiskFaults;
 use bytes::Bytes;
 
 use crate::script::{MINUTE, ROOT, SECOND, Stage, play_once};
@@ -87,5 +92,41 @@ fn truncating_a_file_in_many_pieces_costs_about_as_much_as_writing_it() {
         stage.a.truncate(ino, 0).await.unwrap();
         let truncating = began.elapsed() - writing;
         assert!(truncating < 5 * writing, "{truncating:?} against {writing:?}");
+    });
+}
+
+#[test]
+fn a_full_shard_is_given_no_directory_or_name_by_other_shards() {
+    crate::disk_changes::tell(0, 12, async |cluster| {
+        let (map, mount) = (cluster.map().await, cluster.mount(cluster.add(None)));
+        let nodes_of = |ino: Ino| map.shards[&ino.shard()].seats.members.iter().map(|it| it.node);
+        let mkdir = async |label: &str| mount.make(ROOT, &name(label), Kind::Dir, 0).await.unwrap();
+        let (far, full) = loop {
+            let dir = mkdir("far").await;
+            match Vec::from_iter(nodes_of(dir).filter(|node| nodes_of(ROOT).all(|it| it != *node)))
+            {
+                apart if apart.len() >= 3 => break (dir, apart),
+                _ => mount.remove(ROOT, &name("far"), true).await.unwrap(),
+            }
+        };
+        for &node in &full[..3] {
+            let disk = cluster.world.disk(node);
+            disk.open("filler", true).unwrap().write_at(&vec![1; 80 << 20], 0).unwrap();
+            let space = disk.space().unwrap();
+            let capacity = space.total - space.free + (1800 << 10);
+            cluster.world.set_disk_faults(node, DiskFaults { capacity, ..DiskFaults::default() });
+        }
+        cluster.world.sleep(5 * SECOND).await;
+        assert_eq!(mount.make(far, &name("f"), Kind::File, 0).await, Err(Errno::NOSPC));
+
+        for number in 0..60 {
+            let dir = mkdir(&number.to_string()).await;
+            mount.make(dir, &name("f"), Kind::File, 0).await.unwrap();
+        }
+        let moved =
+            mount.rename((ROOT, &name("0")), (far, &name("0")), RenameMode::NoReplace).await;
+        assert_eq!(moved, Err(Errno::NOSPC));
+        mount.remove(ROOT, &name("far"), true).await.unwrap();
+        assert_eq!(mount.list(ROOT).await.unwrap().len(), 60);
     });
 }
