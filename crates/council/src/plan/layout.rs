@@ -70,6 +70,12 @@ impl Site<'_> {
         self.is_serving() && !self.info.full
     }
 
+    /// In maintenance, but running and with room.
+    pub fn is_last_resort(&self) -> bool {
+        let NodeInfo { standing, silent, full, .. } = *self.info;
+        standing == Standing::Maintenance && !silent && !full && !self.is_unwitnessed
+    }
+
     pub fn is_draining(&self) -> bool {
         self.info.standing == Standing::Draining
     }

@@ -16,7 +16,7 @@ use baton_consensus::Table;
 use baton_wire::{
     Level, NodeId, TrioId,
     council::Soundness,
-    map::{DiskState, Standing, TrioInfo},
+    map::{DiskState, NodeInfo, Standing, TrioInfo},
 };
 use layout::Layout;
 use spread::Evening;
@@ -75,17 +75,21 @@ pub fn founding(founders: &[Founder]) -> Command {
 
 /// A new trio that takes writes without these nodes, unless there is one already or none can be.
 pub fn trio_without(state: &State, roster: &Roster, avoid: &[NodeId]) -> Vec<Step> {
-    let takes_writes = |node| {
-        let info = state.map().nodes.get(&node);
-        info.is_some_and(|info| info.is_serving() && !info.full) && !avoid.contains(&node)
-    };
-    let mut open = state.map().trios.values().filter(|trio| !trio.closed);
-    if open.any(|trio| trio.members.iter().all(|member| takes_writes(member.node))) {
+    if has_open_trio(state, avoid, NodeInfo::is_serving) {
         return Vec::new();
     }
     let mut layout = Layout::survey(state, roster);
     layout.add_spare_trio(avoid);
     layout.steps
+}
+
+fn has_open_trio(state: &State, avoid: &[NodeId], is_fit: impl Fn(&NodeInfo) -> bool) -> bool {
+    let takes_writes = |node| {
+        let info = state.map().nodes.get(&node);
+        info.is_some_and(|info| is_fit(info) && !info.full) && !avoid.contains(&node)
+    };
+    let mut open = state.map().trios.values().filter(|trio| !trio.closed);
+    open.any(|trio| trio.members.iter().all(|member| takes_writes(member.node)))
 }
 
 /// The trios that nothing can repair: each complete copy is on a lost disk or a dead node, or else

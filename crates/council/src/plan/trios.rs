@@ -8,7 +8,7 @@ use baton_wire::{
 };
 
 use super::layout::{At, Layout, Site, without};
-use crate::state::{QUORUM, Step, holders};
+use crate::state::{LAST_RESORT_LEVEL, QUORUM, Step, holders};
 
 pub(super) const PER_RACK: usize = 1;
 /// How many trios each node is in, on average, and so how many disks share its rebuild. A large
@@ -30,12 +30,15 @@ const CLOSED_SHARE: usize = 4;
 
 impl Layout<'_> {
     pub(super) fn add_trios(&mut self) {
-        while self.trio_count < usual_count(self.serving().count()) && self.add_trio(&[]) {}
+        while self.trio_count < usual_count(self.serving().count()) && self.add_trio(&[], false) {}
     }
 
     pub(super) fn add_spare_trio(&mut self, avoid: &[NodeId]) {
-        if self.trio_count < usual_count(self.sites.len()) * SPARE_FACTOR {
-            self.add_trio(avoid);
+        if self.trio_count < usual_count(self.sites.len()) * SPARE_FACTOR
+            && !self.add_trio(avoid, false)
+            && !super::has_open_trio(self.state, avoid, |info| !info.silent)
+        {
+            self.add_trio(avoid, true);
         }
     }
 
@@ -69,6 +72,7 @@ impl Layout<'_> {
             let mut former = self.locate(info.leaving.iter().copied()).into_iter();
             let former = former.find(|at| self.sites[*at].is_serving() && !members.contains(at));
             let to = former.or_else(|| self.pick_member(&others, |at, _| at != from));
+            let to = to.or_else(|| self.pick_last_resort(&members, &[]).filter(|_| is_lost));
             if let Some(to) = to.filter(|&to| is_lost || self.has_time_to_copy(to)) {
                 self.move_copy(trio, from, to);
                 members[place] = to;
@@ -91,11 +95,12 @@ impl Layout<'_> {
         self.steps.push(Step::WriteOff(trio));
     }
 
-    fn add_trio(&mut self, avoid: &[NodeId]) -> bool {
+    fn add_trio(&mut self, avoid: &[NodeId], is_desperate: bool) -> bool {
         let mut members = Vec::new();
         while members.len() < 3 {
-            let Some(next) = self.pick_member(&members, |_, site| !avoid.contains(&site.node))
-            else {
+            let next = self.pick_member(&members, |_, site| !avoid.contains(&site.node));
+            let last_resort = || self.pick_last_resort(&members, avoid).filter(|_| is_desperate);
+            let Some(next) = next.or_else(last_resort) else {
                 return false;
             };
             members.push(next);
@@ -124,6 +129,17 @@ impl Layout<'_> {
             (site.takes_chunks() && allow(at, site))
                 .then(|| (site.has_strays, site.incoming, site.trio_load().floor(), shared[at]))
         })
+    }
+
+    /// A copy on a node that may soon be stopped is better than none.
+    fn pick_last_resort(&self, others: &[At], avoid: &[NodeId]) -> Option<At> {
+        let is_fit = |at: &At| {
+            let site = &self.sites[*at];
+            site.is_last_resort() && !others.contains(at) && !avoid.contains(&site.node)
+        };
+        let best =
+            (0..self.sites.len()).filter(is_fit).min_by_key(|at| self.sites[*at].trios.len());
+        best.filter(|_| self.state.map().level >= LAST_RESORT_LEVEL)
     }
 
     pub(super) fn may_close_another(&self) -> bool {

@@ -31,7 +31,7 @@ pub use ledger::Row;
 pub use ledger::State;
 use ledger::Writer;
 pub use nodes::may_take_standing;
-pub use placement::holders;
+pub use placement::{LAST_RESORT_LEVEL, holders};
 pub use recovery::{Charter, Estate, Horizon, Refounding};
 pub use requests::{Announcement, Arrival, Completion, Registration};
 use serde::{Deserialize, Serialize};

@@ -1,11 +1,14 @@
 //! Seats and trios in the log.
 
 use baton_wire::{
-    NodeId, ReplicaId, ShardId, TrioId,
+    Level, NodeId, ReplicaId, ShardId, TrioId,
     map::{MapChange, Seats, ShardInfo, Standing, TrioInfo, TrioMember},
 };
 
 use super::{Completion, GroupId, Seated, Step, Writer};
+
+/// From this level, a trio may take a node that is in maintenance.
+pub const LAST_RESORT_LEVEL: Level = Level(8);
 
 /// The nodes that have every chunk of a trio.
 pub fn holders(trio: &TrioInfo) -> impl Iterator<Item = NodeId> {
@@ -111,7 +114,7 @@ impl Writer<'_> {
     }
 
     fn add_trio(&mut self, trio: TrioId, nodes: [NodeId; 3]) {
-        if trio.0 as usize == self.map().trios.len() && self.all_accept(&nodes) {
+        if trio.0 as usize == self.map().trios.len() && self.all_accept_chunks(&nodes) {
             let members = nodes.map(|node| TrioMember { node, complete: true }).to_vec();
             self.set_trio(trio, TrioInfo { epoch: 1, members, ..TrioInfo::default() });
         }
@@ -142,7 +145,7 @@ impl Writer<'_> {
         if let Some(mut info) = self.map().trios.get(&trio).cloned()
             && let Some(place) = info.members.iter().position(|member| member.node == from)
             && info.members.iter().all(|member| member.node != to)
-            && self.all_accept(&[to])
+            && self.all_accept_chunks(&[to])
         {
             let complete = info.leaving.contains(&to);
             info.leaving.retain(|former| *former != to);
@@ -173,6 +176,18 @@ impl Writer<'_> {
             let info = self.map().nodes.get(node);
             info.is_some_and(|info| info.stores && info.standing == Standing::Active)
         })
+    }
+
+    fn all_accept_chunks(&self, nodes: &[NodeId]) -> bool {
+        let is_last_resort = |node| {
+            self.entry_level() >= LAST_RESORT_LEVEL
+                && self
+                    .map()
+                    .nodes
+                    .get(node)
+                    .is_some_and(|it| it.stores && it.standing == Standing::Maintenance)
+        };
+        nodes.iter().all(|node| self.all_accept(&[*node]) || is_last_resort(node))
     }
 
     fn set_seats(&mut self, group: GroupId, seats: Seats) {

@@ -16,6 +16,7 @@ mod leases;
 mod limits;
 mod link_counts;
 mod linked_quotas;
+mod maintenance;
 mod metadata;
 mod pieces;
 mod prefetch;
