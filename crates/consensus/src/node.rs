@@ -75,6 +75,7 @@ pub(crate) struct Node {
     awaits_turn: bool,
     /// The tick at which it last heard from a leader.
     led_at: u64,
+    rounds: elections::Rounds,
     backers: Backers,
 
     pub wanted: Wanted,
@@ -138,6 +139,7 @@ impl Node {
             eager_until: 0,
             awaits_turn: false,
             led_at: 0,
+            rounds: Default::default(),
             backers: Backers::default(),
             wanted: Wanted::default(),
             heard: Map::default(),
@@ -178,6 +180,7 @@ impl Node {
         self.trim();
         self.serve_probation();
         if self.is_leader() {
+            self.end_rounds();
             self.tick_as_leader(beat);
         } else {
             self.tick_as_follower();

@@ -86,6 +86,7 @@ pub(crate) struct Store {
     sync_finished: Signal,
     /// For how many ticks records have waited with no sync finishing.
     stalled_ticks: Cell<u32>,
+    last_sync_ticks: Cell<u32>,
 
     directory: Directory,
     state: RefCell<Arc<StateFile>>,
@@ -141,6 +142,7 @@ impl Store {
             saved: Cell::new(found.saved),
             sync_finished: Signal::default(),
             stalled_ticks: Cell::new(0),
+            last_sync_ticks: Cell::new(0),
             directory,
             state: RefCell::new(found.state),
             state_writer: Gate::new(1),
@@ -278,6 +280,11 @@ impl Store {
         }
     }
 
+    /// How many whole ticks a sync takes at present. On a sound disk that is none.
+    pub fn sync_ticks(&self) -> u64 {
+        self.last_sync_ticks.get().max(self.stalled_ticks.get()).saturating_sub(1).into()
+    }
+
     pub fn stalled_for(&self) -> Duration {
         self.config.tick * self.stalled_ticks.get()
     }
@@ -298,7 +305,7 @@ impl Store {
             store.pending_bytes.update(|bytes| bytes - synced.entry_bytes);
             store.log_bytes.update(|bytes| bytes + synced.log_bytes);
             store.synced.update(|last| last.max(synced.last));
-            store.stalled_ticks.set(0);
+            store.last_sync_ticks.set(store.stalled_ticks.take());
             store.sync_finished.notify();
         })
     }

@@ -23,6 +23,18 @@ const MISSED_TICKS: u64 = 2;
 /// not to split the vote: the first when the others have had time to hear, the rest at intervals.
 const FIRST_TURN: Duration = Duration::from_millis(5);
 const TURN: Duration = Duration::from_millis(15);
+/// The wait for a round's votes doubles up to this many times.
+const DOUBLINGS_MAX: u32 = 4;
+
+/// The rounds of voting since this replica last knew a leader. A candidate and each of its voters must
+/// sync in turn, so on slow disks a round outlasts the usual timeout.
+#[derive(Default)]
+pub struct Rounds {
+    term: u64,
+    count: u32,
+    /// It does not time out before this tick.
+    patient_until: u64,
+}
 
 impl Node {
     /// Stands now, and keeps at it for a moment in case the other replicas are not ready.
@@ -79,6 +91,19 @@ impl Node {
 
     pub(super) fn note_leader(&mut self, pace: Pace) {
         (self.pace, self.led_at) = (pace, self.ticks);
+        self.end_rounds();
+    }
+
+    pub(super) fn end_rounds(&mut self) {
+        self.rounds = Rounds { term: self.term(), ..Rounds::default() };
+    }
+
+    /// It goes by this replica's own disk, and by `backoff` for the others'.
+    fn allow_for_syncs(&mut self, backoff: u64) {
+        if let least @ 1.. = backoff.max(3 * self.store.sync_ticks()) {
+            let until = self.ticks + least + self.host.random_below(least);
+            self.rounds.patient_until = self.rounds.patient_until.max(until);
+        }
     }
 
     pub fn take_turn(&mut self) {
@@ -90,11 +115,20 @@ impl Node {
     /// This replica has backed another, and should not spoil its chances.
     pub(super) fn give_way(&mut self) {
         (self.awaits_turn, self.eager_until) = (false, 0);
+        // Only once a round, or a candidate that cannot win would keep this one from ever standing.
+        if self.rounds.patient_until == 0 {
+            self.allow_for_syncs(0);
+        }
     }
 
     pub(super) fn tick_as_follower(&mut self) {
         if self.pace == Pace::Dozing && self.leader().is_some() && self.ticks.is_multiple_of(2) {
             return;
+        }
+        if self.term() > self.rounds.term && self.leader().is_none() && self.may_lead() {
+            let doublings = self.rounds.count.min(DOUBLINGS_MAX);
+            (self.rounds.term, self.rounds.count) = (self.term(), self.rounds.count + 1);
+            self.allow_for_syncs(LOYAL_TICKS as u64 * ((1 << doublings) - 1));
         }
         self.stand_if_eager();
         if self.raw.raft.election_elapsed == 0 {
@@ -103,7 +137,7 @@ impl Node {
         }
         // raft-rs draws from a generator of its own, which would keep a seed from replaying.
         self.raw.raft.set_randomized_election_timeout(self.election_ticks);
-        if self.may_lead() {
+        if self.may_lead() && self.ticks >= self.rounds.patient_until {
             self.raw.tick();
         } else {
             self.raw.raft.election_elapsed += 1;

@@ -221,7 +221,8 @@ impl Leader {
         }
     }
 
-    /// These commits also show whether the council can commit at all, and whether our own disk is too slow for us to lead.
+    /// These commits also show whether the council can commit at all, and whether another should lead.
+    /// Slow disks are no reason: a commit waits for the quickest majority, whoever leads.
     async fn log_stamps(&self) {
         let (since, mut slow_commits) = (self.host().now(), 0);
         loop {
@@ -233,7 +234,9 @@ impl Leader {
             let _ = self.commit(Command::Stamps(stamps)).await;
             self.committing_since.set(None);
             let now = self.host().now();
-            slow_commits = if now - proposed > HOLD { slow_commits + 1 } else { 0 };
+            let is_slow = now - proposed > HOLD
+                && self.host().timeout(HOLD / 2, self.group.confirm(self.term)).await.is_err();
+            slow_commits = if is_slow { slow_commits + 1 } else { 0 };
             if slow_commits >= SLOW_COMMITS_MAX && now - since > TENURE_MIN {
                 tracing::warn!(took = ?(now - proposed), "commits are slow; handing the council over");
                 self.group.transfer(None);

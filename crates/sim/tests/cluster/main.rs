@@ -32,6 +32,7 @@ mod restores;
 mod rollbacks;
 mod script;
 mod seeds;
+mod slow_disks;
 mod slow_links;
 mod snapshots;
 mod space;
