@@ -20,6 +20,9 @@ A recovery takes the latest map from any disk. So it also works with all five se
 
 A full disk acknowledges without storing, or nobody could delete a snapshot to make room.
 
+An outside tester of the operator's tools (a model) then found a transient mount that had stayed up, and was refused for good since no stored map listed it (admin-5).
+A new one now has the map stored too, but at most every 2 s, or 10 s with 400 nodes. One that joined within twice that time of the loss may have to join again.
+
 ## What no survivor has heard
 
 In runbook-5 both survivors had been cut off. To them, a stolen workstation looks just like one that is switched off.
@@ -41,5 +44,5 @@ The same mistake was in the polls by which the council asks shards for new quota
 
 Each storage node writes its map, with three syncs, at each start and each such change, a scheduled snapshot included. Commands wait for that. In a small cluster, workstations that restarted must be let in by hand.
 
-The tests are in `sim/tests/cluster/recoveries/policy.rs`, and all five failed before. A recovery can now name a node that had just joined, so
+The tests are in `sim/tests/cluster/recoveries/policy.rs`, and each failed before. A recovery can now name a node that had just joined, so
 `recovery_waits_for_a_node_that_joined_just_before_the_loss_and_is_off` checks that, and then deletes the stored map to check the count as before.

@@ -17,6 +17,9 @@ Snapshots show versions without those bits, so they stay as they were, and `snap
 | One pass, in one checkpoint | It would hold the whole table in memory, and stop the node's other shards meanwhile. |
 | One pass, with a checkpoint for each MiB | Chosen. No format changes, since the other founders copy the best survivor's table. The old log is first marked as applied, so after a crash the pass only begins again. |
 
+An outside tester of the operator's tools (a model) then found the same in a root whose shard had no replica left (admin-4). It is made anew with the same number, and began at version 1.
+From format level 8 it begins in its shard's era.
+
 **Cost.** A refounding rewrites every inode of the shard, before the table is copied to the other founders as before. That was not timed.
 
 **Tests.** `sim/tests/cluster/recoveries/versions.rs`. Before the fix the root's version went from 7 to 2. Another test there cuts the power during the pass.

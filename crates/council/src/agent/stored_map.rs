@@ -11,21 +11,28 @@ use crate::{
 };
 
 const PATH: &str = "council/map";
-const RETRY_EVERY: Duration = Duration::from_secs(10);
+/// New transient mounts, which nobody waits for, are stored no more often than this. It is longer in a
+/// large cluster, whose map is larger.
+const GAP_MIN: Duration = Duration::from_secs(2);
+const GAP_PER_NODE: Duration = Duration::from_millis(25);
 
 /// With the cluster's name, since a directory without an identity may have been another's.
 pub type StoredMap = (u64, ClusterMap);
 
 impl Agent {
     pub(super) async fn keep_storing_map(&self, nudges: &Nudges) -> Forever {
-        let mut stored = None;
+        let (mut stored, mut stored_transients, mut due) = (None, None, self.host().now());
         loop {
+            let gap = GAP_MIN.max(GAP_PER_NODE * self.history.borrow().map().nodes.len() as u32);
             let news = self.changed.until(|| self.version() > self.stored_through.get());
-            let _either_way = self.host().timeout(RETRY_EVERY, news).await;
+            let _either_way = self.host().timeout(gap, news).await;
             let (version, policy) = (self.version(), Some(Policy::of(self.history.borrow().map())));
-            if version > 0 && policy != stored {
+            let transients = Some(self.history.borrow().map().next_transient_number());
+            let has_newcomers = transients != stored_transients && self.host().now() >= due;
+            if version > 0 && (policy != stored || has_newcomers) {
+                due = self.host().now() + gap;
                 match self.store_map().await {
-                    Ok(()) => stored = policy,
+                    Ok(()) => (stored, stored_transients) = (policy, transients),
                     // Full disks must not keep an operator from deleting snapshots, or adding nodes.
                     Err(error)
                         if matches!(

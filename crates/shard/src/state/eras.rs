@@ -4,9 +4,10 @@
 //! bits of both versions are an *era*, which each refounding raises in every inode. To a mount, the
 //! undoing is then a change like any other.
 
-use baton_wire::{fs::Attr, recovery::INDEX_LEAP};
+use baton_wire::{Level, fs::Attr, recovery::INDEX_LEAP};
 
 use super::{
+    draft::Draft,
     inode::Inode,
     records::{Key, Records, Space},
 };
@@ -31,6 +32,15 @@ pub fn begin(records: Records, index: u64, from: &[u8]) -> Option<Key> {
         next = Some(key.next());
     }
     next
+}
+
+/// For the root of a shard that was refounded empty. No other inode has its number again.
+pub fn reborn(draft: &Draft, attr: Attr) -> Attr {
+    if draft.records.table.level() >= Level(8) {
+        in_era(attr, draft.index / INDEX_LEAP)
+    } else {
+        attr
+    }
 }
 
 /// As a snapshot shows them, since it never changes.

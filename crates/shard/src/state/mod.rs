@@ -223,6 +223,7 @@ impl Machine for ShardMachine {
 
 fn make_root(draft: &mut Draft, now: Timestamp) {
     if draft.shard == Ino::ROOT.shard() && draft.records.inode(Ino::ROOT).is_none() {
-        draft.add(Inode::new(Ino::ROOT, Kind::Dir, 0o755, Caller::default(), now));
+        let root = Inode::new(Ino::ROOT, Kind::Dir, 0o755, Caller::default(), now);
+        draft.add(Inode { attr: eras::reborn(draft, root.attr), ..root });
     }
 }

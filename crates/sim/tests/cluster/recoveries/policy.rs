@@ -180,3 +180,17 @@ fn a_refounded_councils_polls_for_quota_counts_come_after_the_old_ones() {
         assert!(after.first().unwrap() > before.last().unwrap(), "{before:?} and then {after:?}");
     });
 }
+
+#[test]
+fn a_transient_mount_that_has_stayed_up_goes_on_after_a_recovery_from_a_stored_map() {
+    tell(0, 8, async |cluster| {
+        cluster.world.sleep(5 * SECOND).await;
+        let arrival = async {
+            let node = cluster.admit().await;
+            cluster.world.sleep(8 * SECOND).await;
+            node
+        };
+        let node = decide_and_lose(cluster, arrival).await;
+        assert_eq!(write_on(cluster, node).await, Some(Ok(())));
+    });
+}

@@ -122,3 +122,17 @@ fn power_cuts_while_versions_are_being_raised_leave_none_behind() {
         cluster.world.shutdown();
     }
 }
+
+#[test]
+fn a_root_that_is_made_anew_has_a_later_version_than_the_lost_one() {
+    tell(0, 12, async |cluster| {
+        let (lost, _) = prepare(cluster, |map| nodes_of(&map.shards[&ROOT.shard()].seats)).await;
+        let mount = cluster.mount(cluster.add(None));
+        let old = mount.stat(ROOT).await.unwrap();
+        destroy(cluster, &lost);
+        recover(cluster, &lost).await;
+        cluster.world.sleep(3 * SECOND).await;
+        let new = mount.stat(ROOT).await.unwrap();
+        assert!(new.version > old.version && new.content_version > old.content_version, "{new:?}");
+    });
+}
