@@ -14,4 +14,5 @@ For 3, a mount does not know which files share a quota. So it takes off all that
 For 4, the leader could recall the token, but a rename would then hold two directories for a dead writer's lease. So what another node has buffered is still not weighed.
 No cost was measured.
 
-The tests are `two_large_disks_*` in `crates/baton/tests/room`, and four of the simulator's `reservations::*`. Each failed before its fix.
+The tests are `two_large_disks_*` and `buffered_writes_wait_*` in `crates/baton/tests/room`, and three of the simulator's `reservations::*`. Each failed without its fix.
+A first test of 2, in the simulator, passed without the fix, and was replaced.

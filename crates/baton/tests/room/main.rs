@@ -8,9 +8,10 @@ use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
     thread,
+    time::Duration,
 };
 
-use common::{Cluster, REFUSED, small::Small};
+use common::{Cluster, REFUSED, signals::signal, small::Small, within};
 
 const MIB: usize = 1 << 20;
 const NODES: usize = 5;
@@ -129,4 +130,24 @@ fn two_large_disks_let_nobody_buffer_more_than_three_small_ones_hold() {
     let cluster = Small::up(&[256, 256, 256, 200 << 10, 200 << 10]);
     cluster.sh("mkdir mnt/0/show; for disk in data/[012]; do fallocate -l 180M $disk/filler; done");
     write_until_refused(&cluster, 0, false, ErrorKind::StorageFull);
+}
+
+#[test]
+fn buffered_writes_wait_for_a_dead_store_that_has_room() {
+    const PATIENCE: Duration = Duration::from_secs(90);
+    let cluster = Small::up(&[256, 256, 200 << 10, 200 << 10, 200 << 10]);
+    cluster.sh("for disk in data/[01]; do
+            fallocate -l $(($(df -m --output=avail $disk | tail -1) - 15))M $disk/filler
+        done");
+    let is_full = |node: usize| common::load::status(&cluster)["nodes"][node]["full"] == true;
+    within(PATIENCE, || (0..2).all(is_full).then_some(()));
+    // It outlasts two tries to store a chunk. Starting a program later would flush the file.
+    cluster.sh("(sleep 35; baton dev restart . 4; touch restarted) > /dev/null 2>&1 &");
+    let mut file = File::create(cluster.mount(0).join("frame")).unwrap();
+    signal(cluster.pid(4), libc::SIGKILL);
+    let written = file.write_all(&vec![7; 20 * MIB]);
+    within(PATIENCE, || cluster.dir().join("restarted").exists().then_some(()));
+    written.unwrap();
+    file.sync_all().unwrap();
+    assert!(fs::read(cluster.mount(1).join("frame")).unwrap() == vec![7; 20 * MIB]);
 }

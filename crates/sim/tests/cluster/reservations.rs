@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use baton_sim::{Mount, name};
 use baton_snapshot::NotRestored;
 use baton_wire::{Call, Errno, Ino, NodeId, fs::RenameMode, quota::ShareAccounts};
-use baton_world::{DiskFaults, Verdict};
+use baton_world::Verdict;
 use futures::future::{join, join_all, join3};
 
 use crate::{
@@ -217,27 +217,5 @@ fn a_file_that_is_moved_before_its_close_is_weighed_with_its_buffered_writes() {
         stage.b.write(ino, handle, 0, big(1)).await.unwrap();
         assert_eq!(stage.shift(ROOT, "f", top).await, Err(Errno::DQUOT));
         stage.b.close(handle).await.unwrap();
-    });
-}
-
-#[test]
-fn buffered_writes_wait_for_a_dead_store_that_has_room() {
-    play_once(0, async |stage| {
-        let world = &stage.world;
-        for node in [0, 1].map(NodeId) {
-            world
-                .set_disk_faults(node, DiskFaults { capacity: 128 * MIB, ..DiskFaults::default() });
-            world.sleep(5 * SECOND).await;
-            let filling = vec![1; (world.disk(node).space().unwrap().free - 7 * MIB) as usize];
-            world.disk(node).open("filler", true).unwrap().write_at(&filling, 0).unwrap();
-        }
-        world.sleep(10 * SECOND).await;
-        let (ino, handle) = stage.a.create(ROOT, &name("f"), 0).await.unwrap();
-        world.kill(NodeId(4));
-        stage.a.write(ino, handle, 0, vec![1; 4 * MIB as usize].into()).await.unwrap();
-        world.sleep(90 * SECOND).await;
-        stage.start(NodeId(4));
-        stage.a.close(handle).await.unwrap();
-        assert_eq!(stage.b.stat(ino).await.unwrap().size, 4 * MIB);
     });
 }
