@@ -65,11 +65,16 @@ impl Caches {
     }
 
     pub fn enter_handle(&self, handle: u64, ino: Ino, file: OpenFile, is_open: bool) {
-        let entry = Entry::Handle { handle, ino, file };
+        let entry = Entry::Handle { handle, ino, file, opened_by: 0 };
         self.watch.borrow_mut().with_ledger(|ledger, pages| match is_open {
             true => ledger.put(pages, entry),
             false => ledger.erase(pages, entry),
         });
+    }
+
+    pub fn enter_new_handle(&self, handle: u64, ino: Ino, file: OpenFile, opened_by: u64) {
+        let entry = Entry::Handle { handle, ino, file, opened_by };
+        self.watch.borrow_mut().with_ledger(|ledger, pages| ledger.put(pages, entry));
     }
 
     /// Call it with no await between the client's taking the write or the lock and this.

@@ -38,7 +38,9 @@ pub fn salvage(
     let Some((features, door)) = pages.heading() else { return Ok(None) };
     let queue = queue::take_over(device, daemon)?;
     let requests = Vec::from(queue.kept);
-    let entries: Vec<_> = pages.entries().collect();
+    // No release would ever come for such a handle.
+    let is_unborn = |entry: &Entry| matches!(entry, Entry::Handle { opened_by, .. } if queue.unanswered.contains(opened_by));
+    let entries: Vec<_> = pages.entries().filter(|entry| !is_unborn(entry)).collect();
     let stake = |entry: &Entry| match *entry {
         Entry::Stake { ino, stake } => Some((ino, stake)),
         _ => None,
@@ -55,7 +57,7 @@ pub fn salvage(
 
     let (mut files, mut handles) = (Map::<u64, OpenFile>::default(), Vec::new());
     for entry in &entries {
-        if let Entry::Handle { handle, ino, file } = *entry {
+        if let Entry::Handle { handle, ino, file, .. } = *entry {
             let access = file.flags().access();
             let was_locked = stakes.contains(&(ino, Stake::Locks));
             let has_lost_lock = was_locked && file.has_locked;

@@ -167,3 +167,26 @@ fn a_listing_that_is_stalled_through_a_crash_does_not_bring_an_old_name_back() {
     drop(listing);
     assert!(!farm.mount(0).join("wip/old").try_exists().unwrap());
 }
+
+/// Each `open` waits for a size, since another node keeps changing that.
+#[test]
+fn an_open_that_is_under_way_at_a_crash_leaves_no_writer_behind() {
+    let farm = Farm::up();
+    farm.run(START);
+    farm.run(&format!(
+        r#"for n in {{0..15}}; do install /bin/true mnt/2/$n; done; touch wanted
+        python3 -c 'import os, random, threading
+def repeat(step, n):
+    while os.path.exists("wanted"):
+        try: step(n)
+        except OSError: pass
+reopen = lambda n: os.close(os.open(f"mnt/0/{{n}}", os.O_RDWR))
+resize = lambda n: os.truncate(f"mnt/2/{{n}}", random.randrange(100, 90000))
+for n in range(16):
+    for step in [reopen] * 6 + [resize]: threading.Thread(target=repeat, args=(step, n)).start()' &
+        sleep 3; pid=$(<pid/node-0.pid); kill -KILL $pid
+        while grep -qs 'State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.01; done
+        {START}; rm wanted; wait
+        for n in {{0..15}}; do cp /bin/true mnt/2/$n; mnt/0/$n; done"#
+    ));
+}

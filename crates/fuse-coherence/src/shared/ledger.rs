@@ -29,7 +29,7 @@ const WRITES: u64 = 4;
 const ANNOUNCED: u64 = 5;
 const IN_HAND: u64 = 6;
 const LOCKS: u64 = 7;
-/// A tag's upper part holds an inode's kind.
+/// A tag's upper part holds an inode's kind, or a request's number.
 const KIND_SHIFT: u32 = 8;
 
 #[derive(Clone, Copy)]
@@ -50,6 +50,8 @@ pub enum Entry {
         handle: u64,
         ino: Ino,
         file: OpenFile,
+        /// The request that opened it, or 0. The kernel has the handle only once that is answered.
+        opened_by: u64,
     },
     Stake {
         ino: Ino,
@@ -75,7 +77,9 @@ impl Entry {
                 [REFERENCES | (kind as u64) << KIND_SHIFT, node.0, ino.0, count]
             }
             Self::Home { ino, node, place } => [HOME, ino.0, node.0, place],
-            Self::Handle { handle, ino, file } => [HANDLE, handle, ino.0, file.to_word()],
+            Self::Handle { handle, ino, file, opened_by } => {
+                [HANDLE | opened_by << KIND_SHIFT, handle, ino.0, file.to_word()]
+            }
             Self::Stake { ino, stake: Stake::Writes } => [WRITES, ino.0, 0, 0],
             Self::Stake { ino, stake: Stake::Locks } => [LOCKS, ino.0, 0, 0],
             Self::Announced { ino, version } => [ANNOUNCED, ino.0, version, 0],
@@ -90,9 +94,12 @@ impl Entry {
                 Self::References { node: Node(key), ino: Ino(first), kind, count: second }
             }
             HOME => Self::Home { ino: Ino(key), node: Node(first), place: second },
-            HANDLE => {
-                Self::Handle { handle: key, ino: Ino(first), file: OpenFile::from_word(second) }
-            }
+            HANDLE => Self::Handle {
+                handle: key,
+                ino: Ino(first),
+                file: OpenFile::from_word(second),
+                opened_by: tag >> KIND_SHIFT,
+            },
             WRITES => Self::Stake { ino: Ino(key), stake: Stake::Writes },
             LOCKS => Self::Stake { ino: Ino(key), stake: Stake::Locks },
             ANNOUNCED => Self::Announced { ino: Ino(key), version: first },

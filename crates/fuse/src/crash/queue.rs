@@ -33,6 +33,8 @@ pub struct Queue {
     pub kept: VecDeque<Bytes>,
     /// The handles through which a mapping's pages were being saved. The kernel will not try again.
     pub lost_pages: Vec<u64>,
+    /// The numbers of all that the daemon had not answered.
+    pub unanswered: baton_host::Set<u64>,
 }
 
 /// Empties the kernel's queue. It returns once the dead daemon has let go of its data directory and
@@ -46,6 +48,7 @@ pub fn take_over(device: &Device, daemon: Option<(u32, &OwnedFd)>) -> io::Result
         });
         while let Some(message) = read(device, &mut buffer)? {
             let Some((request, op)) = request::decode(&message) else { continue };
+            queue.unanswered.insert(request.unique & !RESENT);
             let is_repeat = request.unique & RESENT != 0 && changes_something(&op);
             if is_repeat
                 || (can_fail(&op)

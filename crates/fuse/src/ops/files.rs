@@ -116,7 +116,7 @@ impl Filesystem {
             plain_writer: None,
         };
         self.files.borrow_mut().insert(handle.0, file);
-        self.caches.enter_handle(handle.0, attr.ino, file, true);
+        self.caches.enter_new_handle(handle.0, attr.ino, file, request.unique);
         self.caches.add_handle(attr, flags);
         if !direct {
             self.caches.watch_tails();
