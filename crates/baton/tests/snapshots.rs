@@ -138,6 +138,37 @@ fn bad_requests_about_snapshots_are_refused_and_change_nothing() {
 }
 
 #[test]
+fn a_name_that_is_given_again_never_shows_the_deleted_snapshot() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(
+        r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/4/node.toml
+        baton dev reload . 4
+        approve() { echo $1 > mnt/0/scene; baton snapshot create approved; }
+        approve first; grep first past/approved/scene
+        baton snapshot delete approved; approve second; grep second past/approved/scene
+        baton dev isolate . 4; sleep 3
+        baton snapshot delete approved; approve third
+        refused 'Input/output error' cat past/approved/scene"#,
+    );
+}
+
+#[test]
+fn no_call_is_told_during_a_reload_that_a_snapshot_does_not_exist() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(
+        r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/4/node.toml
+        baton dev reload . 4; touch mnt/0/scene; baton snapshot create good; ls past/good/scene
+        python3 -c 'import errno, os, subprocess
+reload = subprocess.Popen("baton dev reload . 4".split())
+while reload.poll() is None:
+    try: os.stat("past/good/scene")
+    except OSError as error: assert error.errno != errno.ENOENT
+assert reload.returncode == 0'
+        ls past/good/scene; [ $(grep -c " $PWD/past " /proc/self/mountinfo) = 1 ]"#,
+    );
+}
+
+#[test]
 fn a_full_cluster_deletes_what_a_named_snapshot_has_and_gets_the_space_with_the_snapshot() {
     let cluster = Small::up(&[128; 5]);
     let studio = Studio(cluster.deref());

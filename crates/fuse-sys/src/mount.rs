@@ -78,6 +78,16 @@ pub fn mount(
 
 /// Mounts read-only, in place of any snapshots that a process which has ended left at this resolved path.
 pub fn mount_snapshots(path: &Path, restrictions: Restrictions) -> io::Result<Device> {
+    // The dead mount stays until the new one is there, so no call finds the bare directory.
+    let slip_beneath = || {
+        let (device, mount) = mount_nowhere(SNAPSHOTS_TYPE, restrictions.and_read_only())?;
+        attach(mount, path, MoveMountFlags::MOVE_MOUNT_BENEATH).map(|()| device)
+    };
+    if type_at(path)?.as_deref() == Some(SNAPSHOTS_TYPE)
+        && let Ok(device) = slip_beneath()
+    {
+        return detach(path).and_then(|()| nonblocking(device));
+    }
     unmount_snapshots(path)?;
     if fs::read_dir(path)?.next().is_some() {
         return Err(io::Error::other(format!("they would hide the files in {}", path.display())));
@@ -162,10 +172,18 @@ fn mount_in_steps(
     Manner { restrictions, may_descend }: Manner,
     place: MoveMountFlags,
 ) -> io::Result<(Device, Features)> {
+    let (device, mount) = mount_nowhere(TYPE, restrictions)?;
+    let (device, features) = begin(device)?;
+    let mount = if may_descend { root::descend(&device, mount)? } else { mount };
+    attach(mount, path, place).map(|()| (device, features))
+}
+
+/// Gives the device, and a mount that is in no place yet.
+fn mount_nowhere(kind: &str, restrictions: Restrictions) -> io::Result<(OwnedFd, OwnedFd)> {
     let device = open_device()?;
     let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     let fd = device.as_raw_fd().to_string();
-    let names = [("source", "baton"), ("subtype", "baton")];
+    let names = [("source", "baton"), ("subtype", kind.trim_start_matches("fuse."))];
     let numbers = [("fd", &*fd), ("rootmode", "40000"), ("user_id", "0"), ("group_id", "0")];
     for (key, value) in names.into_iter().chain(numbers) {
         fsconfig_set_string(&context, key, value)?;
@@ -174,10 +192,11 @@ fn mount_in_steps(
     fsconfig_set_flag(&context, "allow_other")?;
     fsconfig_create(&context)?;
     let mount = fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
-    let (device, features) = begin(device)?;
-    let mount = if may_descend { root::descend(&device, mount)? } else { mount };
-    move_mount(mount, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | place)?;
-    Ok((device, features))
+    Ok((device, mount))
+}
+
+fn attach(mount: OwnedFd, path: &Path, place: MoveMountFlags) -> io::Result<()> {
+    Ok(move_mount(mount, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | place)?)
 }
 
 /// Adds restrictions to the topmost mount. It lifts none, since root may have added them by hand.

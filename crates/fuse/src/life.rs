@@ -333,7 +333,7 @@ impl Mount {
     async fn obey(
         mut self,
         mut orders: Receiver<Order>,
-        snapshots: Option<SnapshotMount>,
+        mut snapshots: Option<SnapshotMount>,
     ) -> io::Result<()> {
         let _upkeep = (self.filesystem.start_upkeep(), self.filesystem.start_placing());
         let host = self.caches.host.clone();
@@ -353,7 +353,11 @@ impl Mount {
                 }
                 Either::Right(Order::Ping(done)) => drop(done.send(Ok(()))),
                 Either::Right(Order::HandOver(done)) => match self.hand_over().await {
-                    Ok(()) => break done,
+                    Ok(()) => {
+                        // Until the successor replaces it, a dead mount gives errors where the bare directory would seem empty.
+                        std::mem::forget(snapshots.take());
+                        break done;
+                    }
                     Err(error) => {
                         self.session.carry_on();
                         let _ = done.send(Err(error));

@@ -81,6 +81,11 @@ impl MapWatch {
         self.0.first_new_shard.get().is_some_and(|first| shard >= first)
     }
 
+    /// Whether the map has all that the council had decided by then.
+    pub fn has_heard_since(&self, time: Time) -> bool {
+        self.0.heard.get() >= Some(time)
+    }
+
     pub fn is_cut_off(&self) -> bool {
         self.0.heard.get().is_none_or(|heard| self.0.rpc.host().now() - heard > CUT_OFF)
     }

@@ -13,6 +13,7 @@ use baton_wire::{
     Errno,
     fs::{Attr, Kind, NAME_MAX},
     snapshot::{Part, Past},
+    timing::PATIENCE,
 };
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{Immutable, IntoBytes};
@@ -25,6 +26,7 @@ const LIFETIME: Duration = Duration::from_secs(3600);
 const TOP_LIFETIME: Duration = Duration::ZERO;
 /// `.` and `..` have the cookies 1 and 2.
 const DOTS: u64 = 2;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 const BLOCK_SIZE: u32 = 4096;
 
 type Reply = Result<Vec<u8>, Errno>;
@@ -34,8 +36,6 @@ pub struct Server {
     only: Option<u64>,
     device: Arc<Device>,
     nodes: RefCell<Nodes>,
-    /// Every path through the directory of snapshots looks one of these up.
-    roots: RefCell<Map<u64, Attr>>,
     /// The last page of each open directory, with the cookie that it was asked for from.
     listings: RefCell<Map<u64, (u64, Rc<Past>)>>,
 }
@@ -52,14 +52,7 @@ struct Row<'a> {
 
 impl Server {
     pub fn new(reader: Reader, only: Option<u64>, device: Arc<Device>) -> Self {
-        Self {
-            reader,
-            only,
-            device,
-            nodes: RefCell::default(),
-            roots: RefCell::default(),
-            listings: RefCell::default(),
-        }
+        Self { reader, only, device, nodes: RefCell::default(), listings: RefCell::default() }
     }
 
     pub fn begin(self: &Rc<Self>, request: Request, op: Op) {
@@ -129,11 +122,19 @@ impl Server {
             }
             Op::Lookup(name) => {
                 let name = str::from_utf8(&name.0).map_err(|_| Errno::NOENT)?;
-                let snapshot = self.reader.map().get().snapshot_named(name).ok_or(Errno::NOENT)?;
-                let root = Frozen::root_of(snapshot);
-                reply(&self.entry(root, &self.root_attr(root).await?, TOP_LIFETIME))
+                if !self.reader.map().is_cut_off() {
+                    match self.look_up_snapshot(name).await {
+                        Err(Errno::NOENT | Errno::STALE) => {}
+                        found => return found,
+                    }
+                }
+                self.await_news().await?;
+                self.look_up_snapshot(name).await
             }
             Op::ReadDir { io, plus } => {
+                if io.offset == 0 {
+                    self.await_news().await?;
+                }
                 let map = self.reader.map().get();
                 let rows = map.snapshots.iter().map(|(number, it)| {
                     Row::directory(&it.name, DOTS + number, Some(Frozen::root_of(*number)))
@@ -186,14 +187,24 @@ impl Server {
         }
     }
 
-    async fn root_attr(&self, root: Frozen) -> Result<Attr, Errno> {
-        if let Some(attr) = self.roots.borrow().get(&root.snapshot) {
-            return Ok(*attr);
+    /// The shard is asked each time, since it knows if the snapshot has been deleted.
+    async fn look_up_snapshot(&self, name: &str) -> Reply {
+        let root =
+            Frozen::root_of(self.reader.map().get().snapshot_named(name).ok_or(Errno::NOENT)?);
+        reply(&self.entry(root, &self.reader.stat(root).await?, TOP_LIFETIME))
+    }
+
+    /// Waits for the next renewal, which brings the names that snapshots have now.
+    async fn await_news(&self) -> Result<(), Errno> {
+        let (host, began) = (self.reader.host(), self.reader.host().now());
+        while !self.reader.map().has_heard_since(began) {
+            if host.now() - began > PATIENCE {
+                tracing::warn!("EIO: the council does not say which snapshots there are");
+                return Err(Errno::IO);
+            }
+            host.sleep(LOOK_EVERY).await;
         }
-        let (attr, mut roots) = (self.reader.stat(root).await?, self.roots.borrow_mut());
-        roots.retain(|snapshot, _| self.reader.map().get().snapshots.contains_key(snapshot));
-        roots.insert(root.snapshot, attr);
-        Ok(attr)
+        Ok(())
     }
 
     /// One that has a child beyond the reader's offset, unless the directory has none.

@@ -1,0 +1,16 @@
+# snapshots-2 and user-5: a node's `snapshots` directory answered wrongly
+
+Outside testers of snapshots and of users' programs (models) found them.
+
+**snapshots-2.** A snapshot was deleted and taken again while a node was cut off. That node gave the deleted one's bytes under the name, long after its lease had ended, because it went by its last map and a cache of each root.
+
+Now each lookup of a snapshot's name asks the root's shard, and the cache is gone. If the name is unknown or its snapshot deleted, or the node is cut off, the lookup waits for the next renewal, or gives `EIO` after 15 s. A listing always does.
+Fetching the map instead would let any user load the council. It costs a request for each path, and up to 0.4 s for a listing or a miss.
+
+Left, by reading: for 8 s, a node that is cut off together with that shard's leader still shows the old one. And a program that is already inside a deleted snapshot can read what the kernel has cached, for up to an hour.
+
+**user-5.** During a reload, every snapshot was said not to exist, because the old daemon unmounted the directory before the new one mounted it.
+
+Now the dead mount stays, and the new one is slipped beneath it, as for the tree. That takes Linux 6.5. Handing the connection over would spare the errors too, and was not built.
+
+**Tests.** In `snapshots`, `a_name_that_is_given_again_never_shows_the_deleted_snapshot` and `no_call_is_told_during_a_reload_that_a_snapshot_does_not_exist`. Both failed before.
