@@ -151,6 +151,11 @@ impl File {
         self.buffer.borrow().as_ref().is_some_and(|buffer| buffer.token == token)
     }
 
+    /// False only if none of its handles has failed, or is owed an error.
+    pub(crate) fn may_have_failed(&self) -> bool {
+        self.losses() > 0 || !self.fenced.borrow().is_empty()
+    }
+
     pub(crate) fn is_being_opened(&self) -> bool {
         Rc::strong_count(&self.opening) > 1
     }

@@ -129,6 +129,11 @@ impl Client {
         stakes
     }
 
+    /// False only if [`Self::stakes`] has no [`Stake::Writes`] for the file. It looks at no other file.
+    pub fn may_have_writes_at_stake(&self, ino: Ino) -> bool {
+        self.would_owe(ino) || self.file_if_open(ino).is_some_and(|file| file.may_have_failed())
+    }
+
     /// How many calls of [`Self::lock`] are doing nothing but wait for their turn.
     pub fn lock_waiters(&self) -> usize {
         self.0.waiters.borrow().queued.len()

@@ -86,6 +86,17 @@ impl Caches {
         });
     }
 
+    /// A crash must not count a file as lost that a program has been told is saved.
+    pub fn lower_stake_if_saved(&self, ino: Ino) {
+        let stake = Stake::Writes;
+        if !self.client.may_have_writes_at_stake(ino)
+            && self.stakes.borrow_mut().remove(&(ino, stake))
+        {
+            let entry = Entry::Stake { ino, stake };
+            self.watch.borrow_mut().with_ledger(|ledger, pages| ledger.erase(pages, entry));
+        }
+    }
+
     /// Lowers the stakes of the files whose writes have been saved, or whose locks have gone.
     pub fn review_stakes(&self, client: &Client) {
         self.watch.borrow_mut().with_ledger(|ledger, pages| {

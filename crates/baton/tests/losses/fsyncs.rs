@@ -84,6 +84,16 @@ fn nothing_is_owed_for_a_file_that_was_saved_or_has_been_written_anew() {
 }
 
 #[test]
+fn nothing_is_owed_for_a_file_that_was_saved_just_before_a_crash() {
+    let farm = Fault::Crash.farm();
+    writer(&farm, "closed").write_all(b"saved").unwrap();
+    // The daemon has done with the `close` once it has served another call.
+    drop(reader(&farm, "closed"));
+    Fault::Crash.strike(&farm);
+    assert_eq!(two_fsyncs(&reader(&farm, "closed")), SUCCEEDS);
+}
+
+#[test]
 fn a_store_that_went_with_its_mount_is_reported_through_the_next() {
     let farm = Fault::Death.farm();
     let path = farm.mount(0).join("canvas");

@@ -13,6 +13,7 @@ impl Filesystem {
 
     /// Call it only after the reply to a call that may have saved the file, or reported its loss.
     pub(super) fn review_debt(&self, ino: Ino) {
+        self.caches.lower_stake_if_saved(ino);
         if !self.would_owe(ino) {
             self.debts.borrow_mut().strike_off(ino);
         }
