@@ -123,7 +123,11 @@ enum Command {
 
 fn main() -> ExitCode {
     logging::end_quietly_when_unread();
-    let result = match Cli::parse().command {
+    let command = Cli::parse().command;
+    if !matches!(command, Command::Node(_)) {
+        node::signals::unblock();
+    }
+    let result = match command {
         Command::Init(args) => enrol::init(&args),
         Command::Invite(args) => enrol::invite(&args),
         Command::Join(args) => enrol::join(&args),

@@ -6,6 +6,7 @@ mod port;
 pub mod powers;
 mod roles;
 pub mod seal;
+pub mod signals;
 pub mod successor;
 mod web;
 
@@ -114,6 +115,7 @@ fn check_places(config: &Config) -> Result<()> {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    signals::block()?;
     // SAFETY: no thread has been started, and no file opened or closed.
     let deposited = unsafe { baton_fuse::Kept::from_service_manager() }?;
     // SAFETY: there is still only this thread.

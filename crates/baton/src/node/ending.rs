@@ -24,16 +24,15 @@ use futures::{
     FutureExt, SinkExt, StreamExt,
     channel::{mpsc, oneshot},
     future::{join, ready},
-    stream::{self, LocalBoxStream},
+    stream,
 };
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::watch,
-};
+use nix::sys::signal::Signal;
+use tokio::sync::watch;
 
 use super::{
     control::{self, Answerer, Request},
-    successor,
+    signals,
+    successor::{self, Consent},
 };
 use crate::admin::Admin;
 
@@ -83,15 +82,22 @@ enum Event {
     Asked(Request, Answerer),
 }
 
+impl From<Signal> for Event {
+    fn from(signal: Signal) -> Self {
+        match signal {
+            Signal::SIGQUIT => Self::Quit,
+            Signal::SIGUSR2 => Self::Leave,
+            Signal::SIGHUP => Self::Reload,
+            _ => Self::Stop,
+        }
+    }
+}
+
 impl Node {
     /// Finishes when the process should exit.
     pub fn await_ending(self) -> io::Result<impl Future<Output = Result<()>>> {
         let mut events = stream::select_all([
-            on(SignalKind::terminate(), || Event::Stop)?,
-            on(SignalKind::interrupt(), || Event::Stop)?,
-            on(SignalKind::quit(), || Event::Quit)?,
-            on(SignalKind::user_defined2(), || Event::Leave)?,
-            on(SignalKind::hangup(), || Event::Reload)?,
+            signals::arrivals()?.map(Event::from).boxed_local(),
             outdated(self.level.clone()).into_stream().filter_map(ready).boxed_local(),
             control::listen(self.owner).map(|(it, to)| Event::Asked(it, to)).boxed_local(),
         ]);
@@ -156,26 +162,29 @@ impl Node {
     /// Returns only if the node goes on as it was.
     async fn reload(&self, binary: Option<PathBuf>) -> anyhow::Error {
         let binary = binary.unwrap_or_else(|| self.binary.clone());
-        if let Err(error) = self.make_way_for(&binary).await {
-            tracing::error!("not reloading, and carrying on as before: {error:#}");
-            return error;
-        }
+        let consent = match self.make_way_for(&binary).await {
+            Ok(consent) => consent,
+            Err(error) => {
+                tracing::error!("not reloading, and carrying on as before: {error:#}");
+                return error;
+            }
+        };
         tracing::info!(binary = %binary.display(), "reloading");
         let proofs = self.rpc.host().timeout(LAST_SYNC_LIMIT, self.succession.bequeath()).await;
-        successor::become_it(&binary, &self.port, &proofs.unwrap_or_default())
+        successor::become_it(&binary, consent, &self.port, &proofs.unwrap_or_default())
     }
 
-    async fn make_way_for(&self, binary: &Path) -> Result<()> {
+    async fn make_way_for(&self, binary: &Path) -> Result<Consent> {
         ensure!(!self.is_stand_in, successor::STANDING_IN);
         self.probe_disk().await?;
         let (binary, account, mountpoint) =
             (binary.to_owned(), self.account.at(*self.level.borrow()), self.mountpoint.clone());
         let vet = move || successor::vet(&binary, &account, mountpoint.as_deref());
-        self.rpc.host().blocking(vet).await?;
+        let consent = self.rpc.host().blocking(vet).await?;
         if self.stores {
             self.await_other_voters().await?;
         }
-        self.hand_over().await
+        self.hand_over().await.map(|()| consent)
     }
 
     /// A group with no vote to spare would pause for the reload, and would stop if the successor
@@ -268,10 +277,4 @@ impl Node {
 async fn outdated(mut level: watch::Receiver<Level>) -> Option<Event> {
     let level = *level.wait_for(|level| *level > Level::NEWEST).await.ok()?;
     Some(Event::Outdated(OtherFormat(level.0.into())))
-}
-
-fn on(kind: SignalKind, event: fn() -> Event) -> io::Result<LocalBoxStream<'static, Event>> {
-    let mut signal = signal(kind)?;
-    let arrivals = stream::poll_fn(move |context| signal.poll_recv(context));
-    Ok(arrivals.map(move |()| event()).boxed_local())
 }

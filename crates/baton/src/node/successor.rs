@@ -20,7 +20,7 @@ use baton_council::{Proof, Succession};
 use baton_os::{Credentials, Machine};
 use baton_wire::Level;
 
-use super::{Args, control, port};
+use super::{Args, control, port, signals};
 use crate::config::Config;
 
 /// The runbook quotes this.
@@ -30,6 +30,9 @@ pub const STANDING_IN: &str = "the new daemon did not start, so the previous one
 /// It works even when an upgrade has replaced the file that this process was started from.
 const THIS_BINARY: &str = "/proc/self/exe";
 const CONSENT: &str = "could succeed";
+/// Asks a binary on trial to add [`TAKES_BLOCKED_SIGNALS`], which older predecessors would take for a refusal.
+const SIGNALS_VARIABLE: &str = "BATON_BLOCKS_SIGNALS";
+const TAKES_BLOCKED_SIGNALS: &str = " with signals blocked";
 const WIRE_VERSION: &str = "wire version";
 const DISK_FORMAT: &str = "disk format";
 const VET_LIMIT: Duration = Duration::from_secs(20);
@@ -42,6 +45,13 @@ const SETTINGS_VARIABLE: &str = "BATON_STAND_IN_SETTINGS";
 const PROOFS_VARIABLE: &str = "BATON_LOG_PROOFS";
 
 type Plan = (Vec<String>, String);
+
+/// What a binary that could take over has said of itself.
+#[derive(Clone, Copy)]
+pub struct Consent {
+    /// Releases up to 0.3.0 would never get a signal that they were started with blocked.
+    takes_blocked_signals: bool,
+}
 
 /// What must stay the same through a reload.
 #[derive(Clone)]
@@ -89,17 +99,18 @@ pub fn vet_self(config: &Config, credentials: &Credentials, theirs: &str) -> Res
         "{changes}, but there is no way back after `baton upgrade finish`"
     );
     ensure!(changes.is_empty(), "{changes}, which takes {stop}");
-    println!("{CONSENT}");
+    println!("{CONSENT}{}", env::var_os(SIGNALS_VARIABLE).map_or("", |_| TAKES_BLOCKED_SIGNALS));
     Ok(ExitCode::SUCCESS)
 }
 
 /// Fails unless the binary starts, with our arguments, and says that it could take over. It blocks.
-pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<()> {
+pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<Consent> {
     let name = binary.display();
     let real = fs::canonicalize(binary).with_context(|| format!("cannot find {name}"))?;
     ensure!(mountpoint.is_none_or(|it| !real.starts_with(it)), "{name} is on the mount itself");
     let mut trial = Command::new(binary);
     trial.args(env::args_os().skip(1)).arg("--could-succeed").arg(account);
+    trial.env(SIGNALS_VARIABLE, "1");
     trial.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut trial = trial.spawn().with_context(|| format!("cannot run {name}"))?;
     let deadline = Instant::now() + VET_LIMIT;
@@ -112,13 +123,21 @@ pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<()
     }
     let output = trial.wait_with_output()?;
     let (status, complaint) = (output.status, String::from_utf8_lossy(&output.stderr));
-    let consents = status.success() && output.stdout.trim_ascii() == CONSENT.as_bytes();
+    let addition = output.stdout.trim_ascii().strip_prefix(CONSENT.as_bytes());
+    let consents = status.success() && addition.is_some();
     ensure!(consents, "{name} cannot take over ({status}): {}", complaint.trim());
-    Ok(())
+    Ok(Consent { takes_blocked_signals: addition == Some(TAKES_BLOCKED_SIGNALS.as_bytes()) })
 }
 
-/// Keeps the pid, and so whatever watches over it, and the port.
-pub fn become_it(binary: &Path, port: &TcpListener, proofs: &[Proof]) -> ! {
+/// Keeps the pid, and so whatever watches over it, the port, and the signals that are pending.
+pub fn become_it(mut binary: &Path, consent: Consent, port: &TcpListener, proofs: &[Proof]) -> ! {
+    if !consent.takes_blocked_signals {
+        match signals::is_end_pending() {
+            // The mount has been handed over, so it takes another daemon to end it.
+            Ok(true) => binary = Path::new(THIS_BINARY),
+            _ => signals::unblock(),
+        }
+    }
     let mut successor = Command::new(binary);
     successor.env(PROOFS_VARIABLE, serde_json::json!([std::process::id(), proofs]).to_string());
     if let Err(error) = port::bequeath(port, &mut successor) {

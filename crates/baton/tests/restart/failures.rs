@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Makes a program that is `baton` but for what the line does first.
-fn fake_release(farm: &Farm, name: &str, line: &str) -> String {
+pub fn fake_release(farm: &Farm, name: &str, line: &str) -> String {
     let script = format!("#!/bin/bash\n{line}\nexec {} \"$@\"\n", crate::common::BATON);
     fs::write(farm.dir().join("script"), script).unwrap();
     // A child writes it, since a file that any process has open for writing cannot be run.

@@ -8,6 +8,7 @@ mod deposits;
 mod failures;
 mod farm;
 mod frame;
+mod signals;
 mod versions;
 
 use std::{
