@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: leave the dead mount in place while its file system is still in use, and mount on top, as is done for lost locks.
 
-**Test.** It has none.
+**Test.** `gateways`: `a_container_with_a_volume_inside_the_tree_outlives_a_stop`, which is expected to fail.

@@ -11,4 +11,4 @@
 
 **Not fixed yet.** The fix to try: after a refresh, pass the file's lock and forget `former`. Keep a set of sizes, and not a range.
 
-**Test.** It has none.
+**Test.** `calls`: `rings::a_ring_can_write_inside_a_file_that_another_node_has_lengthened_twice`, which is expected to fail.

@@ -13,4 +13,4 @@
 
 **Not fixed yet.** The fix to try: (a) clear the flag when stakes are reviewed; (c) mark such records as only to be released.
 
-**Test.** It has none.
+**Test.** `fencing`: `holders::a_job_that_had_given_its_lock_up_before_a_crash_goes_on` and `holders::a_job_whose_wait_for_a_lock_failed_in_a_cut_goes_on`, which are expected to fail.

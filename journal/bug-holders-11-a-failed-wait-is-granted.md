@@ -11,4 +11,4 @@ The waiters get `EIO`, and keep their files open. 32 s after the outage, try eac
 
 **Not fixed yet.** The fix to try: if a stray ticket was granted, unlock what its owner did not hold before.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `lock_waits::a_wait_that_failed_in_an_outage_does_not_get_the_lock_afterwards`, which is expected to fail.

@@ -13,4 +13,4 @@
 
 **Not fixed yet.** The fix to try: remember a cancelled waiter's age for a second, and give it to the same owner's next request for the same lock.
 
-**Test.** It has none.
+**Test.** `calls`: `lock_waits::a_waiter_with_an_interval_timer_passes_a_stuck_queue`, which is expected to fail. It has the second form.

@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: judge each distinct job once, and not each claim.
 
-**Test.** It has none.
+**Test.** `fencing`: `holders::thousands_of_lost_locks_do_not_slow_other_programs`, which is expected to fail. It uses 3,000 locks, and allows 4 s for 50 calls.

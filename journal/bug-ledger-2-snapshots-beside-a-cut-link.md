@@ -12,4 +12,4 @@ After 3 s read `s/f` below the snapshots' directory.
 
 **Not fixed yet.** The fix to try: after a silence, send the request through another member, as `relay::Via` does.
 
-**Test.** It has none.
+**Test.** `snapshots`: `a_nodes_snapshots_can_be_read_while_its_link_to_a_leader_is_cut`, which is expected to fail.

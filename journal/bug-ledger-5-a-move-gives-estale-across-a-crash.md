@@ -11,4 +11,4 @@ Kill and restart node 1's daemon three times, about 12 s apart. With no crash, a
 
 **Not fixed yet.** The fix to try: keep the threads that are on their last try in the ledger, and give those `EIO`.
 
-**Test.** It has none.
+**Test.** `restart`: `crashes::a_move_that_is_under_way_at_a_crash_succeeds_or_gives_eio`, which is expected to fail. It is a race, so it may pass.

@@ -11,4 +11,4 @@ With a pause in place of the crash it succeeds.
 
 **Not fixed yet.** The fix to try: peek at the kernel's size before the first refresh after a crash.
 
-**Test.** It has none.
+**Test.** `restart`: `copies::a_copy_of_an_unchanged_file_waits_through_a_crash`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: fail the lookup of the target in a removed directory with an error, so that no `RENAME` is sent.
 
-**Test.** It has none.
+**Test.** `calls`: `renames::moving_a_working_directory_into_one_that_another_node_has_removed_gives_enoent`, which is expected to fail.

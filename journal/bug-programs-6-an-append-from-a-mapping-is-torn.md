@@ -17,4 +17,4 @@ After `PAUSE_MAX`, `client/src/pieces.rs` gives the token up, and `fuse/src/ops/
 
 **Not fixed yet.** The fix to try: gather a call's pieces without the token, and append them together. Keeping the token for longer would only lengthen the first form's deadlock.
 
-**Test.** It has none.
+**Test.** `calls`: `appends::large_appends_from_mappings_of_each_others_targets_are_whole`, which is expected to fail. It has the first form.

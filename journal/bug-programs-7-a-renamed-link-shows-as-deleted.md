@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: give a spare id only once the rename's two names prove to be one file.
 
-**Test.** It has none.
+**Test.** `calls`: `renames::an_open_file_with_two_names_has_its_new_path_after_a_rename_on_its_own_node`, which is expected to fail.

@@ -12,4 +12,4 @@ With no deletion, it should likewise miss blocks that are in memory and that the
 
 **Not fixed yet.** The fix to try: while warming, offer hits in memory too, and first drop the segments whose files are gone.
 
-**Test.** It has none.
+**Test.** `restart`: `warming_fills_a_disk_cache_whose_files_have_been_deleted`, which is expected to fail.

@@ -56,3 +56,5 @@ Heartbeats now count only once the replica takes their term. Test: `room::a_plea
 
 Five disks of 80 MiB were filled with 45,688 files of 1,000 bytes, until 2 MiB were free on each. Forty threads then unlinked them in the order of their listings. After 6,260 unlinks every disk had no byte left, and every call gave `EIO`.
 That was release 0.2.0, and 0.3.0 does the same with no snapshot. It was not traced. Our guess is that unlinks in that order add orphans' records and empty no page.
+
+**Its test.** The simulator's `cluster`: `full_disks::many_programs_at_once_can_empty_a_cluster_that_is_full_of_small_files`, which is expected to fail.

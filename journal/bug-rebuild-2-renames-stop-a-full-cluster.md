@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: while a shard is cramped, refuse whatever grows its state in rehearsal, or at least a rename to a new and longer name. Locks and punched holes pass `takes_room` too.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `full_disks::longer_names_do_not_stop_a_full_cluster`, which is expected to fail.

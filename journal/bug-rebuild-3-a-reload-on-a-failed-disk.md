@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: if locking gives an I/O error, start with `NoDisk` and stand aside, as for a foreign disk. That would cover restarts and crashes too. At least refuse the reload.
 
-**Test.** It has none.
+**Test.** `shortages`: `disks::a_mount_outlasts_a_reload_on_a_disk_that_has_failed`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: key the hash for each cluster. Cookies are stored, so that changes a format.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `names::two_names_with_one_hash_can_share_a_directory`, which is expected to fail.

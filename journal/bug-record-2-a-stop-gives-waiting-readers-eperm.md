@@ -11,4 +11,4 @@ The supervisor's own ending answers them first (`answer_waiters`, `fuse/src/supe
 
 **Not fixed yet.** The fix to try: from the start of a stop, answer each call at the gate with `EIO`, and empty the gate just before the unmount.
 
-**Test.** It has none.
+**Test.** `restart`: `copies::stopping_a_node_that_is_cut_off_gives_no_reader_eperm`, which is expected to fail.

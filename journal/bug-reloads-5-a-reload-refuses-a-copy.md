@@ -11,4 +11,4 @@
 
 **Not fixed yet.** The fix to try: record hidden bytes only if the doubt had fallen due, as `Writers::refreshed` does, and hand the window's end to the successor.
 
-**Test.** It has none.
+**Test.** `restart`: `copies::copies_of_a_growing_file_go_on_through_reloads`, which is expected to fail.

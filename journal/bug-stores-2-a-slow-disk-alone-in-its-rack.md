@@ -12,4 +12,4 @@ It is not sick either, since some lane finishes every 6 s, while a write that op
 
 **Not fixed yet.** The fix to try: ask for a trio without the late stores whenever a hedge is due and has no target. Or keep one trio without each node at all times.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `racks::a_slow_disk_that_is_alone_in_its_rack_does_not_hold_saves_up`, which is expected to fail. It shows the wait, and not the `EIO`.

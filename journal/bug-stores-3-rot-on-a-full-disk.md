@@ -11,4 +11,4 @@ The council moves a trio off a full node only if that member is incomplete (`cou
 
 **Not fixed yet.** The fix to try: let a mend use the reserve, or the damaged copy's own place. Move a trio whose full member has not vouched for it for a minute.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `full_disks::a_chunk_that_rots_on_a_full_disk_gets_its_third_copy_again`, which is expected to fail.

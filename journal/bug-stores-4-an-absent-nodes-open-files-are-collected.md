@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: wait much longer while a mount that did not leave is away and there is room.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `names::an_open_file_with_no_name_outlasts_a_long_absence_of_its_node`, which is expected to fail.

@@ -12,4 +12,4 @@ above the append's older chunk. A buffered write would be uploaded again, but `w
 
 **Not fixed yet.** The fix to try: answer `AGAIN` for any chunk under a floor, and have those two upload it again.
 
-**Test.** It has none.
+**Test.** It has none. These steps did not show it in the simulator, nor did holding the target's reads back while dropping its deletions. We do not know why.

@@ -15,4 +15,4 @@ Of 3,000 tasks, 1,952 failed on busy cores, and none on quieter ones.
 
 **Not fixed yet.** The fix to try: store each waiter under its own key. Let a mount have only a few lock requests for a file in flight. Have one task cancel strays, from the live list or in one entry.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `lock_waits::a_turn_costs_about_as_much_in_a_long_queue_as_in_a_short_one`, which is expected to fail. It shows only the first cause: 2,000 turns in one queue took 9 to 11 s of real time, and 1.2 s in queues of 100.

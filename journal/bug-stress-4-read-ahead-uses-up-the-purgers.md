@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: do not count a thread that is behind a waiting read against its pool's limit, or keep such a file's purge back until its read has ended.
 
-**Test.** It has none.
+**Test.** It has none. A draft showed a wait of 11 s with 9,000 files, and none with 3,000. It took 50 s and 18,000 descriptors, which is too heavy to run beside other tests.

@@ -4,10 +4,10 @@
 
 **How it showed.** It worked until its next start; a reload is fine. Then it waited, and its log ended with `starting`. `drain` gave no warning, and `status` exited with 0. It showed in 2 runs of 2.
 
-**To repeat it.** Start five storage nodes and a workstation. Add five more, and drain and stop the first five. Stop the workstation, and start it. If one of the first five is kept, it mounts.
+**To repeat it.** Start five storage nodes and a workstation. Add five more, and drain and stop the first five. Stop the workstation with `SIGTERM`, and start it 12 s later. If one of the first five is kept, it mounts.
 
 **Cause.** `baton/src/enrol/desk.rs` picks the seeds once: at most the ten lowest-numbered storage nodes. A workstation stores no later map (`rpc/src/council.rs`).
 
 **Not fixed yet.** The fix to try: keep the last council's addresses in the data directory, and log that no seed answers.
 
-**Test.** It has none.
+**Test.** `members`: `a_workstation_mounts_again_after_all_the_nodes_of_its_first_day_have_been_retired`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Not fixed yet.** The fix to try: name such workstations in `status`, and have `finish` ask for a flag if one's session expired and did not leave.
 
-**Test.** It has none.
+**Test.** The simulator's `cluster`: `releases::an_upgrade_waits_for_a_mounted_workstation_that_is_cut_off`, which is expected to fail.

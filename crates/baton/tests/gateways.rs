@@ -134,3 +134,17 @@ while not (ended := os.waitpid(saver, os.WNOHANG))[0]: test(fcntl.F_RDLCK); os.p
 assert ended[1] == 0'
     "#);
 }
+
+/// An open bug: Linux keeps a dead mount that has mounts on it, and puts the next one beneath.
+#[test]
+fn a_container_with_a_volume_inside_the_tree_outlives_a_stop() {
+    Cluster::up().sh(r#"
+        mount --make-rshared /; mkdir above mnt/0/scratch; mkfifo ready
+        unshare --mount --propagation slave bash -c \
+            'mount --rbind mnt above && mount -t tmpfs scratch above/0/scratch; echo $? >ready; exec sleep 600' &
+        container=$!; trap 'kill $container' EXIT; [ $(<ready) = 0 ]
+        pid=$(cat pid/node-0.pid); kill $pid
+        while grep -qs 'State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.01; done
+        baton dev restart . 0; echo saved >mnt/0/scene
+        nsenter --target $container --mount grep saved $PWD/above/0/scene"#);
+}

@@ -55,3 +55,15 @@ fn maintenance_eviction_and_the_cap_show_in_the_status() {
         baton evict 1
         flock --timeout 5 mnt/0/locked true");
 }
+
+/// An open bug: it knows only the seeds that it was given when it joined.
+#[test]
+fn a_workstation_mounts_again_after_all_the_nodes_of_its_first_day_have_been_retired() {
+    let cluster = Cluster::up_with(&["--nodes", "5", "--mounts", "6"]);
+    cluster.sh("baton dev add . --nodes 5
+        for node in 0 1 2 3 4; do baton drain $node -c conf/6/node.toml; baton dev kill . $node; done
+        echo saved > mnt/5/frame
+        kill $(<pid/node-5.pid); sleep 12
+        timeout --verbose 10 baton dev restart . 5
+        grep saved mnt/5/frame");
+}

@@ -265,3 +265,18 @@ fn the_runbooks_nightly_backup_restores_into_an_empty_cluster() {
     empty.sh(&recipe("Restoring the backup", &values));
     assert_eq!(Studio(&empty).sh(look), before);
 }
+
+/// An open bug: a snapshot's reader has no way round, as the live tree has.
+#[test]
+fn a_nodes_snapshots_can_be_read_while_its_link_to_a_leader_is_cut() {
+    let cluster = Cluster::up_with(&["--nodes", "5", "--mounts", "6"]);
+    let studio = Studio(&cluster);
+    studio.sh(r#"sed -i "1i snapshots = \"$PWD/past\"" conf/5/node.toml
+        baton dev reload . 5
+        echo saved > mnt/0/scene; baton snapshot create monday"#);
+    within(Duration::from_secs(20), || studio.sh("ls past").find("monday"));
+    let report: serde_json::Value =
+        serde_json::from_str(&studio.sh("baton explain mnt/0/scene --json")).unwrap();
+    cluster.dev("cut", &["--from", &report["leader"].to_string(), "--to", "5"]);
+    studio.sh("sleep 3; grep saved mnt/5/scene; grep saved past/monday/scene");
+}

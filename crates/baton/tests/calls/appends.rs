@@ -356,3 +356,25 @@ fn a_node_that_only_appends_learns_each_new_end_without_asking_and_each_lower_on
     }
     assert_eq!(fewest, 0);
 }
+
+/// An open bug: each call keeps its target's token while it waits for the other's, until both give up.
+#[test]
+fn large_appends_from_mappings_of_each_others_targets_are_whole() {
+    Cluster::up().sh(r#"timeout --verbose 45 python3 -c 'import mmap, multiprocessing, os, time
+SIZE = 3 << 20
+def append(node, source, target, when):
+    out = os.open(f"mnt/{node}/{target}", os.O_WRONLY | os.O_APPEND)
+    record = mmap.mmap(os.open(f"mnt/{node}/{source}", os.O_RDWR), SIZE) if source else b"line"
+    time.sleep(max(0, when - time.time()))
+    count = os.write(out, record)
+    os.close(out)
+    assert count == len(record), f"{count} of {len(record)} bytes were appended"
+with multiprocessing.get_context("fork").Pool(4) as pool:
+    for a, b in "ab", "cd":
+        for name in a, b:
+            with open(f"mnt/2/{name}", "wb") as file: file.write(b"x" * SIZE)
+        go = time.time() + 1
+        pool.starmap(append, [(0, a, b, go), (1, b, a, go), (2, "", a, go + .5), (2, "", b, go + .5)], 1)
+        for name in a, b:
+            assert open(f"mnt/3/{name}", "rb").read().index(b"line") % SIZE == 0'"#);
+}

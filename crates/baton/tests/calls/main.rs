@@ -8,6 +8,7 @@ mod credentials;
 mod dead_writers;
 mod fsyncs;
 mod lock_queries;
+mod lock_waits;
 mod locked_writes;
 mod opens;
 mod pins;

@@ -93,3 +93,28 @@ fn a_second_try_goes_ahead_though_its_two_directories_have_traded_places() {
         }
     });
 }
+
+/// An open bug: `ENOENT` is taken for a lost race, however often the call is tried.
+#[test]
+fn moving_a_working_directory_into_one_that_another_node_has_removed_gives_enoent() {
+    Cluster::up().sh(r#"python3 -c 'import os, time, unittest
+here, there = (os.path.abspath(f"mnt/{node}") for node in (0, 1))
+os.mkdir(f"{here}/work"), os.mkdir(f"{here}/done")
+done = os.open(f"{here}/done", os.O_RDONLY)
+os.chdir(f"{here}/work")
+os.rmdir(f"{there}/done")
+time.sleep(3)
+with unittest.TestCase().assertRaises(FileNotFoundError):
+    os.rename(f"{here}/work", "work", dst_dir_fd=done)'"#);
+}
+
+/// An open bug: the rename's lookup gets a spare id, so the kernel drops the name that is in use.
+#[test]
+fn an_open_file_with_two_names_has_its_new_path_after_a_rename_on_its_own_node() {
+    let cluster = Cluster::up();
+    let path = cluster.sh("echo x > mnt/1/old; ln mnt/1/old mnt/1/twin
+        test -e mnt/0/twin; exec 3<mnt/0/old
+        mv mnt/0/old mnt/0/new; test -e mnt/0/new
+        readlink /proc/self/fd/3");
+    assert!(path.ends_with("/new\n"), "{path}");
+}

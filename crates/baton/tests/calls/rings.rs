@@ -195,3 +195,20 @@ fn rings_on_two_nodes_lengthen_one_file_side_by_side() {
     let reader = File::open(path(0)).unwrap();
     (0..RECORDS).for_each(|number| check(&reader, number));
 }
+
+/// An open bug: every offset between the former ends is taken for a possible append.
+#[test]
+fn a_ring_can_write_inside_a_file_that_another_node_has_lengthened_twice() {
+    let cluster = Cluster::up();
+    let [here, there] = [1, 0].map(|node| cluster.mount(node).join("table"));
+    crate::save(&here, &[1; 1000]);
+    let file = File::options().read(true).write(true).open(&here).unwrap();
+    let ring = match Ring::holding(&file) {
+        Ok(ring) => ring,
+        Err(error) => return eprintln!("skipped, since there is no io_uring here: {error}"),
+    };
+    (0..2).for_each(|_| crate::save(&there, &[2; 1000]));
+    assert_eq!(file.metadata().unwrap().len(), 3000);
+    assert_eq!(ring.write(b"patch", 1234, 0).unwrap(), 5);
+    assert_eq!(&fs::read(there).unwrap()[1234..1239], b"patch");
+}

@@ -659,3 +659,48 @@ fn a_lock_on_a_directory_excludes_other_nodes() {
     let [here, there] = [0, 1].map(|node| File::open(farm.mount(node)).unwrap());
     assert!(here.try_lock().is_err() || there.try_lock().is_err());
 }
+
+/// An open bug: a handle that has ever locked counts as a holder after a crash.
+#[test]
+fn a_job_that_had_given_its_lock_up_before_a_crash_goes_on() {
+    let farm = farm_with_list();
+    farm.run(SURVIVE_CRASHES);
+    let mut idler = Job::start(&farm, &["bash"]);
+    assert!(idler.can("exec 9<$tree/lock && flock 9 && flock --unlock 9"));
+    let _holder = Job::with_lock(&farm);
+    farm.run("sleep 5");
+    farm.end(0, "KILL");
+    farm.run(SURVIVE_CRASHES);
+    await_service(&farm);
+    assert!(idler.can("mkdir $tree/frames"));
+}
+
+/// An open bug: a wait that has failed is recorded as a lock that is held.
+#[test]
+fn a_job_whose_wait_for_a_lock_failed_in_a_cut_goes_on() {
+    let farm = farm_with_list();
+    let (mut holder, mut waiter) = (Job::start(&farm, &["bash"]), Job::start(&farm, &["bash"]));
+    assert!(holder.can(&format!("exec 9<{}/lock && flock 9", farm.mount(1).display())));
+    waiter.begin("exec 9<$tree/lock && flock --timeout 40 9");
+    within(SOON, || farm.run("baton explain mnt/2/lock --json").find("\"seconds\""));
+    farm.run("baton dev isolate . 0; sleep 20; baton dev heal .");
+    assert!(!waiter.has_succeeded());
+    await_service(&farm);
+    assert!(waiter.can("mkdir $tree/frames"));
+}
+
+/// An open bug: each request reads `/proc` for each lost lock. With 20,000 one call takes this long.
+#[test]
+fn thousands_of_lost_locks_do_not_slow_other_programs() {
+    let farm = farm_with_list();
+    let mut stranger = Job::start(&farm, &["bash"]);
+    let hoard = "import concurrent.futures, fcntl, os, resource, sys
+resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+take = lambda n: fcntl.flock(os.open(os.environ['tree'] + f'/{n}', os.O_CREAT), fcntl.LOCK_SH)
+list(concurrent.futures.ThreadPoolExecutor(16).map(take, range(3000)))
+print(0, flush=True); sys.stdin.read()";
+    let mut holder = Job::start(&farm, &["python3", "-c", hoard]);
+    assert!(holder.has_succeeded());
+    end_lease(&farm);
+    assert!(stranger.can("timeout --verbose 4 mkdir $tree/shot-{1..50}"));
+}

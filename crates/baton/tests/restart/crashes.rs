@@ -190,3 +190,31 @@ for n in range(16):
         for n in {{0..15}}; do cp /bin/true mnt/2/$n; mnt/0/$n; done"#
     ));
 }
+
+/// An open bug: a mover that was sent back for its turn has used up the kernel's one retry.
+#[test]
+fn a_move_that_is_under_way_at_a_crash_succeeds_or_gives_eio() {
+    let farm = Farm::up();
+    farm.run(&format!("{START}; mkdir -p mnt/0/{{0..5}}/d"));
+    let dir = |node: usize, number: usize| farm.mount(node % 2).join(number.to_string());
+    let _workers = Vec::from_iter((0..6).map(|it| Shell::start(&dir(it + 1, it).join("d"))));
+    let keep_moving = |number| {
+        let [mut old, mut new] = ["d", "e"].map(|name| dir(number, number).join(name));
+        while !farm.dir().join("over").exists() {
+            let error = fs::rename(&old, &new).err().and_then(|it| it.raw_os_error());
+            assert!(matches!(error, None | Some(libc::EIO)), "error {error:?}");
+            if !old.exists() {
+                std::mem::swap(&mut old, &mut new);
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for number in 0..6 {
+            scope.spawn(move || keep_moving(number));
+        }
+        farm.run(&format!(
+            "trap 'touch over' EXIT
+            for rest in 2 12 12; do sleep $rest; kill -KILL $(<pid/node-0.pid); sleep 0.5; {START}; done"
+        ));
+    });
+}

@@ -3,6 +3,7 @@
 mod busy;
 #[path = "../common/mod.rs"]
 mod common;
+mod copies;
 mod crashes;
 mod deposits;
 mod failures;
@@ -158,4 +159,22 @@ fn a_listing_that_is_under_way_stays_one_instant_or_fails() {
     farm.run(crashes::START);
     assert!(crashes::is_eio(through_crash.collect::<std::io::Result<Vec<_>>>()));
     assert_eq!(begin().count(), 99);
+}
+
+/// An open bug: blocks that are found in memory are not offered to the disk.
+#[test]
+fn warming_fills_a_disk_cache_whose_files_have_been_deleted() {
+    let farm = Farm::up();
+    let await_cached = || {
+        let size = || farm.run("du -sm --apparent-size data/5/cache | cut -f1");
+        within(SOON, || size().trim().parse().ok().filter(|mib: &u32| *mib >= 8))
+    };
+    farm.run(
+        "baton dev add . --workstations; head -c 8M /dev/urandom > mnt/0/texture
+        baton warm mnt/5/texture",
+    );
+    await_cached();
+    farm.run("sleep 2; find data/5/cache -type f -delete; baton warm mnt/5/texture");
+    eprintln!("warmed again");
+    await_cached();
 }

@@ -48,6 +48,18 @@ fn a_disk_with_no_inodes_counts_as_full_until_it_has_some() {
 /// A mounted file system that can be frozen. It is thawed and unmounted when dropped.
 struct Freezable(PathBuf);
 
+impl Freezable {
+    fn for_node_1(cluster: &Cluster) -> Self {
+        cluster.dev("down", &[]);
+        let disk = Freezable(cluster.dir().join("data/1"));
+        cluster.sh("mv data/1 founded; mkdir data/1
+            truncate -s 256M image; mkfs.ext4 -q image; mount -o loop image data/1
+            cp -a founded/. data/1");
+        cluster.dev("up", &[]);
+        disk
+    }
+}
+
 impl Drop for Freezable {
     fn drop(&mut self) {
         let _ = Command::new("fsfreeze").arg("--unfreeze").arg(&self.0).output();
@@ -58,12 +70,7 @@ impl Drop for Freezable {
 #[test]
 fn a_hung_disk_shows_in_the_status_and_its_node_refuses_a_reload() {
     let cluster = Cluster::up();
-    cluster.dev("down", &[]);
-    let _disk = Freezable(cluster.dir().join("data/1"));
-    cluster.sh("mv data/1 founded; mkdir data/1
-        truncate -s 256M image; mkfs.ext4 -q image; mount -o loop image data/1
-        cp -a founded/. data/1");
-    cluster.dev("up", &[]);
+    let _disk = Freezable::for_node_1(&cluster);
     cluster.sh("fsfreeze --freeze data/1");
     await_status(&cluster, |status| status["safety"] == "degraded");
     cluster.sh("timeout 60 baton reload -c conf/1/node.toml 2>complaint && exit 1
@@ -123,4 +130,19 @@ fn read_while_three_disks_are_filled(cluster: &Cluster) {
     cluster.sh("rm data/[012]/spill");
     read.unwrap();
     assert!(errors.into_iter().flatten().all(|kind| kind == std::io::ErrorKind::StorageFull));
+}
+
+/// An open bug: the successor cannot lock the data directory, and exits.
+#[test]
+fn a_mount_outlasts_a_reload_on_a_disk_that_has_failed() {
+    let cluster = Cluster::up();
+    let _disk = Freezable::for_node_1(&cluster);
+    // `FS_IOC_SHUTDOWN`, with no flush of the journal. It must reach no file system but that one.
+    cluster.sh(r#"mountpoint data/1; python3 -c 'import fcntl, os, struct
+fcntl.ioctl(os.open("data/1", os.O_RDONLY), 0x8004587D, struct.pack("I", 2))'"#);
+    assert_works(&cluster, 1, 0, "before");
+    await_status(&cluster, |status| status["safety"] == "degraded");
+    // It may be refused.
+    cluster.sh("timeout 15 baton reload -c conf/1/node.toml || true
+        timeout --verbose -s KILL 10 mkdir mnt/1/after");
 }

@@ -1,0 +1,103 @@
+//! What must go on when disks are full.
+
+use baton_sim::name;
+use baton_wire::{
+    Errno, Ino, NodeId,
+    fs::{Kind, Name, RenameMode},
+};
+use baton_world::DiskFaults;
+use futures::future::join_all;
+
+use crate::{copies::FIRST_IMAGE, script::*};
+
+const PROGRAMS: usize = 40;
+
+/// Each program fills a directory with small files until it is refused. Gives their listings.
+async fn fill_with_small_files(s: &Stage) -> Vec<(Ino, Vec<Name>)> {
+    for node in (0..5).map(NodeId) {
+        s.world.set_disk_faults(node, DiskFaults { capacity: 48 << 20, ..Default::default() });
+    }
+    s.world.sleep(5 * SECOND).await;
+    let fill = async |program: usize| {
+        let dir = s.a.make(ROOT, &name(&program.to_string()), Kind::Dir, 0).await.unwrap();
+        for file in (0..).map(|number| name(&format!("f{number}"))) {
+            if let Err(error) = s.a.put(dir, &file, 0, vec![1; 1000].into()).await {
+                assert_eq!(error, Errno(libc::ENOSPC));
+                break;
+            }
+        }
+        (dir, s.a.list(dir).await.unwrap().into_iter().map(|(file, _)| file).collect())
+    };
+    join_all((0..PROGRAMS).map(fill)).await
+}
+
+/// An open bug: giving the space back takes more than there is.
+#[test]
+fn many_programs_at_once_can_empty_a_cluster_that_is_full_of_small_files() {
+    play_once(0, async |s| {
+        let empty = async |(dir, files): (Ino, Vec<Name>)| {
+            for file in files {
+                assert_eq!(s.a.remove(dir, &file, false).await, Ok(()), "{:?}", free(s));
+            }
+        };
+        join_all(fill_with_small_files(s).await.into_iter().map(empty)).await;
+        s.world.sleep(MINUTE).await;
+        assert_eq!(s.b.put(ROOT, &name("new"), 0, text("x")).await.err(), None, "{:?}", free(s));
+    });
+}
+
+/// An open bug: a rename is taken to need no room.
+#[test]
+fn longer_names_do_not_stop_a_full_cluster() {
+    play_once(0, async |s| {
+        for (dir, files) in fill_with_small_files(s).await {
+            for (number, file) in files.iter().enumerate() {
+                let longer = name(&format!("{number:0250}"));
+                let outcome = s.a.rename((dir, file), (dir, &longer), RenameMode::Replace).await;
+                let is_right = matches!(outcome, Ok(_) | Err(Errno(libc::ENOSPC)));
+                assert!(is_right, "{outcome:?}, with {:?} bytes free", free(s));
+            }
+        }
+        assert_eq!(s.b.list(ROOT).await.unwrap().len(), PROGRAMS);
+    });
+}
+
+fn free(s: &Stage) -> [u64; 5] {
+    [0, 1, 2, 3, 4].map(|node| s.world.disk(NodeId(node)).space().unwrap().free)
+}
+
+/// An open bug: the new copy is refused at the reserve, and the trio stays where it is.
+#[test]
+fn a_chunk_that_rots_on_a_full_disk_gets_its_third_copy_again() {
+    const FULL: NodeId = NodeId(4);
+    const CAPACITY: u64 = 256 << 20;
+    play_once(0, async |s| {
+        for rack in ["5", "6"] {
+            s.add(Some(rack.into()));
+        }
+        for node in s.nodes() {
+            s.world.set_disk_faults(node, DiskFaults { capacity: CAPACITY, ..Default::default() });
+        }
+        s.world.sleep(5 * MINUTE).await;
+        for number in 0..60 {
+            s.a.put(ROOT, &name(&number.to_string()), 0, vec![number; 300_000].into())
+                .await
+                .unwrap();
+        }
+        s.heal_and_check(10 * MINUTE).await.unwrap();
+        let disk = s.world.disk(FULL);
+        let filler = vec![1; (disk.space().unwrap().free - CAPACITY / 25) as usize];
+        disk.open("filler", true).unwrap().write_at(&filler, 0).unwrap();
+        s.world.sleep(5 * SECOND).await;
+        for (path, _) in s.world.files(FULL) {
+            if path.starts_with("store/segments/") {
+                s.world.flip_byte(FULL, &path, FIRST_IMAGE);
+            }
+        }
+        let problems = async || s.fsck(&Default::default()).await.unwrap().problems;
+        assert!(!problems().await.is_empty(), "nothing has rotted");
+        s.world.sleep(5 * MINUTE).await;
+        let left = problems().await;
+        assert!(left.is_empty(), "{left:?}");
+    });
+}

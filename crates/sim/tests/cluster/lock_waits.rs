@@ -1,0 +1,82 @@
+//! Queues for a lock that are long, or that meet an outage.
+
+use std::time::{Duration, Instant};
+
+use baton_sim::{Mount, name};
+use baton_wire::{
+    Ino, NodeId,
+    fs::{Kind, LockMode},
+};
+use futures::future::{join, join_all};
+
+use crate::script::*;
+
+/// The real time that it takes so many programs to have the lock once each, if all ask at once.
+async fn cost_of_queue(s: &Stage, ino: Ino, programs: usize) -> Duration {
+    let began = Instant::now();
+    let take_turn = async |mount: &Mount| {
+        let handle = mount.open(ino, true).await.unwrap();
+        mount.lock(handle, whole_file(handle.0, LockMode::Exclusive), 10 * MINUTE).await.unwrap();
+        mount.close(handle).await.unwrap();
+    };
+    join_all([&s.a, &s.b, &s.c].into_iter().cycle().take(programs).map(take_turn)).await;
+    began.elapsed()
+}
+
+/// An open bug. This is about real time, which the world does not count: a few thousand waiters keep
+/// a shard's thread so busy that they get `EIO`.
+#[test]
+fn a_turn_costs_about_as_much_in_a_long_queue_as_in_a_short_one() {
+    play_once(0, async |s| {
+        let ino = s.quiet_file("lock", text("")).await;
+        let mut short = Duration::ZERO;
+        for _ in 0..20 {
+            short += cost_of_queue(s, ino, 100).await;
+        }
+        let long = cost_of_queue(s, ino, 2000).await;
+        assert!(long < 3 * short, "{long:?} against {short:?}");
+    });
+}
+
+/// An open bug: a ticket that has been granted is cancelled in vain.
+#[test]
+fn a_wait_that_failed_in_an_outage_does_not_get_the_lock_afterwards() {
+    play(async |s| {
+        let lock = async |mount: &Mount, ino, patience| {
+            let handle = mount.open(ino, true).await.unwrap();
+            let outcome = mount.lock(handle, whole_file(handle.0, LockMode::Exclusive), patience);
+            outcome.await.map(|()| handle)
+        };
+        let mut held = Vec::new();
+        for number in 0..20 {
+            let dir = s.a.make(ROOT, &name(&number.to_string()), Kind::Dir, 0).await.unwrap();
+            let ino = s.a.put(dir, &name("lock"), 0, text("x")).await.unwrap();
+            held.push((ino, lock(&s.a, ino, SECOND).await.unwrap()));
+        }
+        let waits = held.iter().map(async |&(ino, _)| {
+            let Ok(handle) = lock(&s.b, ino, 10 * MINUTE).await else { return Some(ino) };
+            // The outage may fail this too.
+            let _ = s.b.close(handle).await;
+            None
+        });
+        let closes = held.iter().zip(1..).map(async |(&(_, handle), turn)| {
+            s.world.sleep(turn * 700 * MILLI).await;
+            s.a.close(handle).await
+        });
+        let outage = async {
+            let majority = [2, 3, 4].map(NodeId);
+            s.world.sleep(2 * SECOND).await;
+            majority.into_iter().for_each(|node| s.world.pause(node));
+            let end = async {
+                s.world.sleep(28 * SECOND).await;
+                majority.into_iter().for_each(|node| s.world.resume(node));
+            };
+            join(join_all(closes), end).await;
+        };
+        let (failed, ()) = join(join_all(waits), outage).await;
+        s.world.sleep(MINUTE).await;
+        for ino in failed.into_iter().flatten() {
+            assert_eq!(lock(&s.c, ino, Duration::ZERO).await.err(), None, "{ino:?} is locked");
+        }
+    });
+}

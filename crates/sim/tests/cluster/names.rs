@@ -1,0 +1,38 @@
+//! Names that are alike to a shard, and files that have lost theirs.
+
+use baton_sim::name;
+use baton_wire::{fs::Name, timing::ORPHAN_GRACE};
+
+use crate::script::*;
+
+/// An open bug: an entry's cookie is a hash with no key, and two entries cannot share one.
+#[test]
+fn two_names_with_one_hash_can_share_a_directory() {
+    // After the start of XXH3's public secret, the next eight bytes count for nothing.
+    let names: [&[u8]; 2] = [
+        b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe00000001.beauty_pass.exr",
+        b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe00000002.beauty_pass.exr",
+    ];
+    play_once(0, async |s| {
+        for bytes in names {
+            s.a.put(ROOT, &Name::new(bytes).unwrap(), 0, text("frame")).await.unwrap();
+        }
+        assert_eq!(s.b.list(ROOT).await.unwrap().len(), 2);
+    });
+}
+
+/// An open bug: an orphan goes after its grace, though a mount that had it open has never left.
+#[test]
+fn an_open_file_with_no_name_outlasts_a_long_absence_of_its_node() {
+    play_once(0, async |s| {
+        let ino = s.quiet_file("scene", big(1)).await;
+        let handle = s.a.open(ino, false).await.unwrap();
+        s.b.remove(ROOT, &name("scene"), false).await.unwrap();
+        s.world.sleep(90 * SECOND).await;
+        s.world.isolate(&[A]);
+        s.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        s.world.heal();
+        s.world.sleep(15 * SECOND).await;
+        assert_eq!(s.a.read(handle, 0, 3).await, Ok(vec![1; 3]));
+    });
+}
