@@ -16,4 +16,4 @@ An outside tester of reloads (a model) found it.
 
 **Cost.** A call can stay parked for 12 s instead of 3, while others are getting on. A stop can take 30 s instead of 15.
 
-**Tests.** `busy` in `restart`. Their load kept a build without the fix from reloading. The wait after the unmount has no test of its own.
+**Tests.** `busy` in `restart`. Their load kept a build without the fix from reloading. The wait after the unmount has no test of its own, and the stop's test was not run without the fix. Both of the tester's cases pass.

@@ -10,7 +10,7 @@ An outside tester of the core (a model) found it.
 
 Having the command wait for every shard to log the fence was not enough: the lock would still have passed on.
 
-**What is left,** by reading: a cut that begins between that renewal's arrival and its answer, and takes a shard's majority with it.
+**What is left,** by reading: a cut that begins between that renewal's arrival and its answer, and takes a shard's majority with it. Its tester adds a one-way cut of those nodes, which lets the renewal through and not the answer.
 
 **Cost.** An eviction takes up to 0.4 s longer, and up to 10 s longer for a silent node.
 

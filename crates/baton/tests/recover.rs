@@ -99,6 +99,8 @@ fn the_runbooks_steps_restore_a_shard_whose_five_disks_are_destroyed() {
         printed.contains("have no replica left") && restored.contains(&shot),
         "{printed}{restored:?}"
     );
+    let affected = cluster.sh("cat affected.txt");
+    assert!(affected.contains(shot.trim_start_matches('.')), "{affected}");
     let mount = cluster.mount((0..NODES).find(|node| !lost.contains(node)).unwrap());
     let log = |dir: &Path| fs::read(dir.join("log")).unwrap();
     let original = cluster.dir().join(format!("backup/{shot}/out"));

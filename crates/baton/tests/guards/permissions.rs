@@ -102,3 +102,15 @@ assert os.stat("mnt/2/shot").st_mode & 0o7777 == 0o2775
 "#,
     );
 }
+
+/// An open bug.
+#[test]
+fn a_chown_that_changes_nothing_clears_set_id_bits() {
+    python(
+        r#"
+os.mknod("mnt/0/tool"); os.chown("mnt/0/tool", USER, USER); os.chmod("mnt/0/tool", 0o6777)
+assert outcome(as_user(lambda: os.chown("mnt/0/tool", -1, -1))) == 0
+assert os.stat("mnt/0/tool").st_mode & 0o7777 == 0o777, "the bits have stayed"
+"#,
+    );
+}

@@ -183,6 +183,7 @@ fn recovery_keeps_a_snapshot_and_marks_it_as_suspect() {
         let listed = reader.children(root).await.unwrap();
         destroy(cluster, &lost);
         recover(cluster, &lost).await;
+        assert_eq!(reader.children(root).await.as_ref(), Ok(&listed));
         cluster.repair().await.unwrap();
         reader.take("after").await.unwrap();
         assert_eq!(reader.children(root).await, Ok(listed));

@@ -1,0 +1,22 @@
+# What the fixes after 0.3.0 cost
+
+0.3.0 (1dc90ba7) and the commit "Keep a node's snapshots directory from answering wrongly" took turns on one quiet virtual machine of 32 cores, three times each.
+Each run had a new cluster of eight nodes, and the [benchmarks'](../docs/benchmarks.md) outside load generator ran the rows in this order. No run had a wrong answer or an error.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `shot` flat out, tasks a second | 73; 83; 109 | 89; 83; 107 |
+| paced `shot`, median, ms | 72; 59; 64 | 67; 70; 70 |
+| paced `shot`, p99, ms | 216; 87; 93 | 102; 100; 112 |
+| appends a second | 3,316; 3,255; 3,193 | 3,121; 3,054; 3,039 |
+| writing large files, MB/s | 367; 361; 523 | 222; 363; 504 |
+| reading them, MB/s | 1,107; 1,452; 2,875 | 2,504; 1,955; 2,598 |
+
+**The main job's medians are within 0.3.0's spread. Appends are about 6% slower,** in every pair. Which fix costs that was not traced. An earlier comparison, with about half of the fixes, gave 3,136 to 3,264 against 2,915 to 3,103.
+
+These loads run as root, with no quota, and remove no directory. So they do not show these costs, which each bug's file describes:
+
+- An `rmdir` of a directory that other mounts have cached took 21 ms instead of 5, on a busy machine ([names-2](bug-names-2-getcwd-in-a-removed-directory.md)).
+- Near a quota, or after a second's rest under one, a write that grows a file is a commit ([user-2](bug-user-2-accepted-writes-are-refused-for-room.md)).
+- Samba reads past the page cache, with one more query each time ([connectors-2](bug-connectors-2-samba-and-locked-ranges.md)).
+- Every read on a node asks the daemon while a lost lock is open there ([holders-1](bug-holders-1-a-false-end-under-a-lost-lock.md)).
