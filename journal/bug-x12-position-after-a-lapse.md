@@ -102,3 +102,10 @@ any other call that gives the lock up earlier voids the holder's record. That is
 
 **Not covered.** A supervisor of 0.2.0 leaves no list, so the one reload that upgrades from it trusts its holders, as that release does. Otherwise an upgrade would fail racing appends.
 A trial node with no gate refuses nothing, as before.
+
+## Seen in a trial on a starved machine
+
+`a_pause_of_five_seconds_costs_no_error` in `faults` failed once (`BATON_SEED=15460651204181619131`). One append of 392,654 calls gave `ESTALE`, on the paused node, as the pause ended. Nothing was wrong or lost.
+The trial shared its cores with two builds, at a load of about 300 on 32 cores. It was not traced, and the trial is unchanged.
+
+The guess is that the supervisor's holder did not reach the file's lock before the doubt fell due, so that the append counted as having slipped through. The code that decides that is as in 0.3.0.
