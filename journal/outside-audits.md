@@ -276,3 +276,17 @@ Not run: the soak of 1,800 s, the fuzzers under libFuzzer, and a transient mount
 
 In the last full run, `a_foreign_read_into_a_mapping_outlasts_a_call_that_saves_stores_or_is_reported` failed. Both of its files had lost their pinned pages within a second of the mount's start, and `msync` reported that with `EIO`.
 The logs show no fault. It then passed 153 runs of 153, sixteen at a time, and 152 of 152 without the fix of K24, so we kept that fix. Our guess is a purge of every file at a shard's first terms. The test is unchanged, and must still pass.
+
+## After the first fixes of 0.3.1
+
+The recorder of faults ran once, on the commit "List two false errors that a loss's record can give after a restart" (seed 938732166, 1.6 million operations). It shared the machine with the whole test suite, at a load of up to 300, so its waits say little.
+No saved data was lost, and `fsck` was clean. It failed all the same:
+
+| Breach | Times | What it is |
+|---|---|---|
+| X12; X3 | 2,401; 1,242 | Known. |
+| Renames, and one lock, waited too long | 319 | Nearly all are moves of directories. The longest took 20 s, with no fault. |
+| `fsync` or `msync` gave `EIO` within seconds of its node's restart | 4 | New. The logs show reports of what [the dead mount had left unsaved](bug-user-1-an-exit-used-up-the-error.md) at those times. Whether each was a true loss, or [owed-3](bug-owed-3-false-errors-after-a-restart.md), was not traced. |
+| `sendfile` ended before a saved record | 1 | At the instant when its node lost power, so probably the known short read. |
+
+`scripts/test-upgrade --only last` passed on that commit: a cluster of 0.3.0 opened whole after a crash, and was upgraded under a render. The older formats' trials were not run.
