@@ -1,4 +1,4 @@
-# programs-6: a large append from a mapping is torn on a healthy node (open)
+# programs-6: a large append from a mapping was torn on a healthy node
 
 **Found by** an outside tester of real programs (a model).
 
@@ -15,6 +15,24 @@ The count is true, but a program that writes the rest leaves a split record. Eac
 **Cause.** The call keeps its target's write token between pieces of 1 MiB. The kernel faults the next piece in, and that read waits for the source's token: both callers' stacks showed `filemap_fault` under `fuse_direct_io`.
 After `PAUSE_MAX`, `client/src/pieces.rs` gives the token up, and `fuse/src/ops/appends.rs` refuses the next piece. Anything else that holds a fault up for 5 s, such as swap or slow NFS, should do the same.
 
-**Not fixed yet.** The fix to try: gather a call's pieces without the token, and append them together. Keeping the token for longer would only lengthen the first form's deadlock.
+**Fix** (`fuse/src/ops/long_appends.rs`). At a call's first piece the daemon copies the rest from the caller's memory, with no token held, and appends the whole record. It only confirms the pieces that follow.
+So a caller that gets no CPU between pieces keeps no token either. A reload waits for such a call, and a crash during it fails its descriptor: a successor would append those pieces again.
 
-**Test.** `calls`: `appends::large_appends_from_mappings_of_each_others_targets_are_whole`, which is expected to fail. It has the first form.
+| Option | Why not |
+|---|---|
+| Keep the token for longer | It lengthens the first form's deadlock. |
+| Gather the pieces, and append at the last | If that fails, the kernel still returns the earlier pieces' count, even for `O_SYNC`. Nothing says that a call has ended early, either. |
+| Only fault the buffer in first | In the first form the other append takes those pages away again. |
+| Reserve the range | Readers would see zeros. |
+
+**Cost.** A look at `/proc` and one more copy for each append of over about 1 MiB, and up to 256 MiB of memory. It was not measured.
+
+**Tests.** `calls`: `appends::large_appends_from_mappings_of_each_others_targets_are_whole` has the first form, and failed before. `a_large_append_that_ends_early_leaves_just_what_it_counts` guards the copy against
+a bad buffer and `RLIMIT_FSIZE`.
+
+## What is left
+
+These still keep the token between pieces, and return a short count if they stall for 5 s: calls that `/proc` hides, AIO, splices, calls with hundreds of buffers, writes through the page cache, records that find no room in the 256 MiB,
+and a file's first `RWF_APPEND` if plain writes have just taken the token.
+
+If a buffer becomes unreadable after the copy, as when its file is truncated, the call returns a short count and the file has the whole record. A write that follows it at once gives `EIO`.

@@ -151,6 +151,11 @@ impl Caches {
         });
     }
 
+    /// Whether the file is open for appending, or a call has been seen to append to it.
+    pub fn has_appender(&self, ino: Ino) -> bool {
+        self.doubts.borrow().writers.get(&ino).is_some_and(|it| it.append)
+    }
+
     pub fn is_in_touch(&self) -> bool {
         self.host.now() < self.watch.borrow().heard_until()
     }

@@ -86,10 +86,21 @@ impl Caches {
         });
     }
 
+    /// For a call that only this daemon can finish.
+    pub fn keep_at_stake(&self, ino: Ino, is_kept: bool) {
+        if is_kept {
+            self.kept_at_stake.borrow_mut().insert(ino);
+            self.raise_stake(ino, Stake::Writes);
+        } else {
+            self.kept_at_stake.borrow_mut().remove(&ino);
+        }
+    }
+
     /// A crash must not count a file as lost that a program has been told is saved.
     pub fn lower_stake_if_saved(&self, ino: Ino) {
         let stake = Stake::Writes;
         if !self.client.may_have_writes_at_stake(ino)
+            && !self.kept_at_stake.borrow().contains(&ino)
             && self.stakes.borrow_mut().remove(&(ino, stake))
         {
             let entry = Entry::Stake { ino, stake };
@@ -100,7 +111,8 @@ impl Caches {
     /// Lowers the stakes of the files whose writes have been saved, or whose locks have gone.
     pub fn review_stakes(&self, client: &Client) {
         self.watch.borrow_mut().with_ledger(|ledger, pages| {
-            let (now, mut stakes) = (client.stakes(), self.stakes.borrow_mut());
+            let (mut now, mut stakes) = (client.stakes(), self.stakes.borrow_mut());
+            now.extend(self.kept_at_stake.borrow().iter().map(|ino| (*ino, Stake::Writes)));
             now.iter().for_each(|&(ino, stake)| ledger.put(pages, Entry::Stake { ino, stake }));
             for (ino, stake) in stakes.drain().filter(|it| !now.contains(it)) {
                 ledger.erase(pages, Entry::Stake { ino, stake });

@@ -104,6 +104,8 @@ pub struct Caches {
     callers: RefCell<Set<u32>>,
     /// What the ledger says that files have to lose.
     stakes: RefCell<Set<(Ino, Stake)>>,
+    /// The files that count as having writes to lose even while all are saved.
+    kept_at_stake: RefCell<Set<Ino>>,
     /// Orders this mount's own changes against its fetches of attributes.
     clock: Cell<Tick>,
     /// Notified when a purge, an eviction or a settlement ends.
@@ -161,6 +163,7 @@ impl Caches {
             watch: RefCell::new(watch),
             callers: RefCell::default(),
             stakes: RefCell::default(),
+            kept_at_stake: RefCell::default(),
             clock: Cell::default(),
             progress: Signal::default(),
             refreshes_changed: Signal::default(),

@@ -7,6 +7,8 @@ use std::{fs::File, ops::Range, os::unix::fs::FileExt};
 
 use baton_wire::Ino;
 
+use crate::init::MAX_WRITE;
+
 const WORD: u64 = size_of::<u64>() as u64;
 /// The most calls in one `io_submit` that are looked at.
 const SUBMITTED_MAX: u64 = 1 << 16;
@@ -37,6 +39,24 @@ impl Target {
         let lengths = parts_of(thread, self)?.into_iter().map(|part| part.end - part.start);
         Some(lengths.fold(0, u64::saturating_add).min(most))
     }
+}
+
+/// Copies these bytes of a buffer, in pieces that a `WRITE` could have. `None` if the thread could not read them all.
+pub fn fetch(thread: u32, source: Target, bytes: Range<u64>) -> Option<Vec<Vec<u8>>> {
+    let parts = parts_of(thread, source)?;
+    let piece = |start: u64| {
+        let mut piece = vec![0_u8; MAX_WRITE.min((bytes.end - start) as usize)];
+        let ours = libc::iovec { iov_base: piece.as_mut_ptr().cast(), iov_len: piece.len() };
+        let theirs: Vec<_> = (within(&parts, start..start + piece.len() as u64).into_iter())
+            .map(|it| libc::iovec { iov_base: it.start as _, iov_len: (it.end - it.start) as _ })
+            .collect();
+        // SAFETY: it writes only into the piece. Unlike `/proc/PID/mem`, it heeds the pages' protection.
+        let len = unsafe {
+            libc::process_vm_readv(thread as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0)
+        };
+        (len == piece.len() as isize).then_some(piece)
+    };
+    bytes.clone().step_by(MAX_WRITE).map(piece).collect()
 }
 
 /// The array of pointers to `struct iocb` that `io_submit` takes. The kernel makes each of those

@@ -106,6 +106,14 @@ pub fn finished_writes(thread: u32) -> Option<u64> {
     io_count(thread, "syscw: ")
 }
 
+/// Its `RLIMIT_FSIZE`.
+pub fn file_size_limit(thread: u32) -> Option<u64> {
+    match field(&read(thread, "limits")?, "Max file size")?.split_whitespace().next()? {
+        "unlimited" => Some(u64::MAX),
+        bytes => bytes.parse().ok(),
+    }
+}
+
 fn io_count(thread: u32, label: &str) -> Option<u64> {
     read(thread, "io")?.lines().find_map(|it| it.strip_prefix(label))?.parse().ok()
 }

@@ -19,6 +19,7 @@ mod lapses;
 mod lifetimes;
 mod listing;
 mod locks;
+mod long_appends;
 mod mappings;
 mod meter;
 mod names;
@@ -75,6 +76,7 @@ pub struct Filesystem {
     files: RefCell<Map<u64, OpenFile>>,
     listings: RefCell<Listings>,
     sequels: RefCell<Map<Ino, appends::Sequel>>,
+    long_appends: long_appends::LongAppends,
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
     /// The first and last byte of each lock that has been asked of the client, likewise.
@@ -121,6 +123,7 @@ impl Filesystem {
         let lookers = Pool::new("fuse-look", caches.device.clone());
         Rc::new(Self {
             barriers: Barriers::new(client.clone(), caches.clone()),
+            long_appends: long_appends::LongAppends::new(&caches),
             client,
             caches,
             activity,

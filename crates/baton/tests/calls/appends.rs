@@ -357,7 +357,7 @@ fn a_node_that_only_appends_learns_each_new_end_without_asking_and_each_lower_on
     assert_eq!(fewest, 0);
 }
 
-/// An open bug: each call keeps its target's token while it waits for the other's, until both give up.
+/// Neither call may keep its target's token while it waits for the other's.
 #[test]
 fn large_appends_from_mappings_of_each_others_targets_are_whole() {
     Cluster::up().sh(r#"timeout --verbose 45 python3 -c 'import mmap, multiprocessing, os, time
@@ -377,4 +377,27 @@ with multiprocessing.get_context("fork").Pool(4) as pool:
         pool.starmap(append, [(0, a, b, go), (1, b, a, go), (2, "", a, go + .5), (2, "", b, go + .5)], 1)
         for name in a, b:
             assert open(f"mnt/3/{name}", "rb").read().index(b"line") % SIZE == 0'"#);
+}
+
+#[test]
+fn a_large_append_that_ends_early_leaves_just_what_it_counts() {
+    Cluster::up().sh(r#"timeout --verbose 45 python3 -c 'import ctypes, mmap, os, resource
+MIB = 1 << 20
+out, log = os.open("mnt/0/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT), b""
+def append(buffers, record, least, most):
+    global log
+    count = os.writev(out, buffers)
+    assert least <= count <= most, count
+    log += record[:count]
+    assert os.lseek(out, 0, os.SEEK_CUR) == len(log)
+    assert open("mnt/1/log", "rb").read() == log
+record = os.urandom(4 * MIB)
+append([record[:7], record[7:MIB + 9], record[MIB + 9:]], record, 4 * MIB, 4 * MIB)
+guarded = mmap.mmap(-1, 4 * MIB)
+guarded[:] = record
+guard = ctypes.byref(ctypes.c_char.from_buffer(guarded, 3 * MIB))
+assert ctypes.CDLL(None).mprotect(guard, MIB, 0) == 0
+append([guarded], record, MIB, 3 * MIB)
+resource.setrlimit(resource.RLIMIT_FSIZE, (len(log) + 2 * MIB + 5, -1))
+append([record], record, 2 * MIB + 5, 2 * MIB + 5)'"#);
 }

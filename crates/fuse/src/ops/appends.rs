@@ -21,7 +21,7 @@ use baton_fuse_sys::{
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, long_appends::Rest};
 
 /// The kernel cuts a call once it has this many parts of pages. An admin can lower the number.
 static PARTS_MAX: LazyLock<u64> = LazyLock::new(|| {
@@ -42,6 +42,15 @@ pub struct Sequel {
     sent: Option<u64>,
     /// The call is known to have more.
     is_sure: bool,
+    /// The length of the piece before it.
+    after: u64,
+}
+
+impl Sequel {
+    /// Whether a call of this length that goes past the page cache can have been cut there.
+    pub(super) fn may_be_of(self, length: Length) -> bool {
+        may_be_cut_at(self.after, Some(length))
+    }
 }
 
 /// Where the caller wants its bytes.
@@ -59,17 +68,32 @@ impl Filesystem {
     pub(super) async fn place(
         self: &Rc<Self>,
         (request, args): (&Request, &abi::IoIn),
-        data: Bytes,
+        (data, rest): (Bytes, Option<Rest>),
         ends: Ends,
         is_direct: bool,
     ) -> Result<Option<u64>> {
         let (ino, handle) = (request.ino, Handle(args.handle));
         let by_descriptor = args.flags as i32 & libc::O_APPEND != 0;
-        let sequel = self.sequels.borrow_mut().remove(&ino).filter(|it| {
-            (it.handle, it.thread, it.offset) == (args.handle, request.pid, args.offset)
-        });
-        if sequel.is_none() {
-            self.client.end_call(ino);
+        let sequel = self.sequel_for(request, args);
+        self.sequels.borrow_mut().remove(&ino);
+        let expect_sequel = |offset: u64| {
+            let (thread, len) = (request.pid, u64::from(args.size));
+            let (offset, at) = (args.offset + len, offset + len);
+            let earlier = sequel.map_or(Some(0), |it| it.sent.filter(|_| it.is_sure));
+            let (handle, sent) = (args.handle, earlier.map(|earlier| earlier + len));
+            let sequel = Sequel { handle, thread, offset, at, sent, is_sure: false, after: len };
+            self.sequels.borrow_mut().insert(ino, sequel);
+        };
+        if let Some(Sequel { at, .. }) = sequel {
+            if let Some(has_sequel) = self.confirm_piece(request, at + u64::from(args.size)).await?
+            {
+                if has_sequel {
+                    expect_sequel(at);
+                }
+                return Ok(Some(at));
+            }
+        } else {
+            self.end_call(ino);
         }
         // A trial node with no gate holds nothing back, and would refuse appends at every reload.
         let has_slipped = self.gatekeeper.is_some()
@@ -84,18 +108,24 @@ impl Filesystem {
             let offset = self.client.append_piece(handle, data.clone(), Piece { at, is_last });
             let Some(offset) = offset.await? else { return Ok(None) };
             if !is_last {
-                let (thread, len) = (request.pid, u64::from(args.size));
-                let (offset, at) = (args.offset + len, offset + len);
-                let earlier = sequel.map_or(Some(0), |it| it.sent.filter(|_| it.is_sure));
-                let (handle, sent) = (args.handle, earlier.map(|earlier| earlier + len));
-                let sequel = Sequel { handle, thread, offset, at, sent, is_sure: false };
-                self.sequels.borrow_mut().insert(ino, sequel);
+                expect_sequel(offset);
             }
             Ok(Some(offset))
         };
 
         if !by_descriptor && sequel.is_none() && ends.are_beyond(args.offset) {
             return at_offset().await;
+        }
+        if let Some(rest) = rest {
+            self.caches.note_use(ino, true);
+            let at = has_slipped.then_some(args.offset);
+            let placed = Box::pin(self.append_record((ino, handle), (data, rest), at)).await?;
+            let Some(offset) = placed else { return Box::pin(self.refuse(ino, true)).await };
+            if has_slipped {
+                self.client.note_end_known(ino);
+            }
+            expect_sequel(offset);
+            return Ok(placed);
         }
         // The usual case needs no look: the offset is the file's end, so all calls mean the same.
         if self.client.is_buffering_at(handle, args.offset)
@@ -140,6 +170,9 @@ impl Filesystem {
         let Some(Sequel { sent, .. }) = self.sequels.borrow().get(&ino).copied() else {
             return false;
         };
+        if self.has_unconfirmed_record(ino) {
+            return true;
+        }
         let Some(call) = Call::of(self.host(), thread).await else { return false };
         let Some((write, source)) = call.as_write().zip(call.source()) else { return false };
         if write.appends(args.flags as i32 & libc::O_APPEND != 0) {
@@ -153,9 +186,20 @@ impl Filesystem {
                 return false;
             }
         }
-        self.sequels.borrow_mut().remove(&ino);
-        self.client.end_call(ino);
+        self.end_call(ino);
         false
+    }
+
+    pub(super) fn sequel_for(&self, request: &Request, args: &abi::IoIn) -> Option<Sequel> {
+        let sequel = *self.sequels.borrow().get(&request.ino)?;
+        let Sequel { handle, thread, offset, .. } = sequel;
+        ((handle, thread, offset) == (args.handle, request.pid, args.offset)).then_some(sequel)
+    }
+
+    pub(super) fn end_call(&self, ino: Ino) {
+        self.sequels.borrow_mut().remove(&ino);
+        self.forget_record(ino);
+        self.client.end_call(ino);
     }
 
     async fn intent(
@@ -235,8 +279,7 @@ impl Filesystem {
             _ => false,
         };
         if has_ended {
-            self.sequels.borrow_mut().remove(&request.ino);
-            self.client.end_call(request.ino);
+            self.end_call(request.ino);
         }
     }
 
@@ -275,14 +318,19 @@ fn intent_of(
 /// Whether no other piece can follow this one from the same call.
 fn is_last(args: &abi::IoIn, length: Option<Length>, is_direct: bool) -> bool {
     let (len, page) = (u64::from(args.size), rustix::param::page_size() as u64);
+    // A write through the page cache can be cut at the end of any page.
+    let may_be_cut_early = !is_direct && (args.offset + len).is_multiple_of(page);
+    length == Some(Length::Bytes(len)) || !may_be_cut_at(len, length) && !may_be_cut_early
+}
+
+/// Whether a piece of this length may have been all that a request could take.
+fn may_be_cut_at(len: u64, length: Option<Length>) -> bool {
+    let page = rustix::param::page_size() as u64;
     // Each buffer adds at most two parts of pages to the whole ones.
     let parts_max = match length {
-        Some(Length::Bytes(total)) if total == len => return true,
         Some(Length::Bytes(_)) => len / page + 2,
         Some(Length::Buffers(buffers)) => len / page + buffers.saturating_mul(2).min(len),
         Some(Length::Unknown) | None => len,
     };
-    // A write through the page cache can be cut at the end of any page.
-    let may_be_cut_early = !is_direct && (args.offset + len).is_multiple_of(page);
-    parts_max < *PARTS_MAX && len < MAX_WRITE as u64 && !may_be_cut_early
+    parts_max >= *PARTS_MAX || len >= MAX_WRITE as u64
 }

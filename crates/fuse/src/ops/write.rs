@@ -51,6 +51,8 @@ impl Filesystem {
     ) -> Result {
         let (ino, handle, len) = (request.ino, Handle(args.handle), u64::from(args.size));
         let written = abi::SizeOut { size: args.size, padding: 0 };
+        // This may take long, so it comes before any token is held.
+        let rest = self.rest_of_record((request, args), &data).await;
         // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
         let asks_for_sync = args.flags as i32 & libc::O_DSYNC != 0;
         let range =
@@ -66,7 +68,7 @@ impl Filesystem {
         let unprivileged = args.io_flags & flag::WRITE_KILL_SUIDGID != 0;
         let file = self.drop_privileges(request, args.handle, unprivileged).await?;
         // The kernel's offset for an append is only its own idea of the size.
-        let place = async |data| self.place((request, args), data, ends, file.direct).await;
+        let place = async |data| self.place((request, args), (data, rest), ends, file.direct).await;
         let (mut hold, mut locked_page) = (None, None);
         let will_settle = || asks_for_sync || self.client.is_mapped_elsewhere(ino);
         if file.direct {

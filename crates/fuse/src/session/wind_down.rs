@@ -96,6 +96,7 @@ impl Session {
         } else if unfinished.get() != filesystem.client().lock_waiters()
             || unfinished.get() != filesystem.lock_requests()
             || !filesystem.births.is_empty()
+            || filesystem.has_unconfirmed_records()
             || filesystem.holders.is_inspecting()
             || !filesystem.gatekeeper.iter().all(Gatekeeper::is_idle)
         {
