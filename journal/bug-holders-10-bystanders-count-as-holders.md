@@ -1,4 +1,4 @@
-# holders-10: programs that lost no lock are treated as if they had (open)
+# holders-10: programs that lost no lock were treated as if they had
 
 **Found by** an outside tester of open, locked and mapped files (a model).
 
@@ -11,6 +11,9 @@
 
 **Cause.** (a) `has_locked` is never cleared (`fuse/src/ops/locks.rs`, `fuse/src/crash.rs`). (c) A failed wait is recorded as held (`client/src/locks.rs`), and so as lost.
 
-**Not fixed yet.** The fix to try: (a) clear the flag when stakes are reviewed; (c) mark such records as only to be released.
+**Fix.** (a) The flag is set when a lock is granted, and cleared when the stakes are reviewed (`review_locked_handles`). So a crash just after an unlock still counts it as lost, as it does the file's stake.
+(c) A failed wait is not recorded, but [taken back](bug-holders-11-a-failed-wait-is-granted.md).
 
-**Test.** `fencing`: `holders::a_job_that_had_given_its_lock_up_before_a_crash_goes_on` and `holders::a_job_whose_wait_for_a_lock_failed_in_a_cut_goes_on`, which are expected to fail.
+**Cost.** One pass over the open handles at each review.
+
+**Tests.** `fencing`: `holders::a_job_that_had_given_its_lock_up_before_a_crash_goes_on` and `holders::a_job_whose_wait_for_a_lock_failed_in_a_cut_goes_on`. Both failed before.

@@ -1,4 +1,4 @@
-# holders-11: a lock wait that failed is granted afterwards (open)
+# holders-11: a lock wait that failed was granted afterwards
 
 **Found by** an outside tester of open, locked and mapped files (a model).
 
@@ -9,6 +9,13 @@ The waiters get `EIO`, and keep their files open. 32 s after the outage, try eac
 
 **Cause.** `cancel_later` (`client/src/locks.rs`) ignores that `CancelLock` found the ticket granted already (`shard/src/state/locks.rs`).
 
-**Not fixed yet.** The fix to try: if a stray ticket was granted, unlock what its owner did not hold before.
+**Fix.** The mount records a lock only as it tells the program. After any failure that may have left a grant, it cancels the ticket and then makes the log agree with that record (`undo_later`).
+It unlocks what the owner did not have, and makes shared again what it had shared. The owner's next call waits for that.
 
-**Test.** The simulator's `cluster`: `lock_waits::a_wait_that_failed_in_an_outage_does_not_get_the_lock_afterwards`, which is expected to fail.
+The same mistake was in two other places, which testers had noted as leads: the lock stayed granted if the file could not be refreshed after the grant, or if `/run` had no room for the claim. Both steps are now inside the call.
+
+Unlocking the whole range would have been simpler, but would take away locks that the program still believes in.
+
+**Cost.** Two or more commits for each failed call. A reload waits for them, as it does for an unlock. Below level 8 a reload forgets which ranges are shared, so an upgrade of one that then fails stays exclusive until it is unlocked.
+
+**Tests.** The simulator's `lock_waits::a_wait_that_failed_in_an_outage_does_not_get_the_lock_afterwards`, which failed before, and `a_wait_that_failed_leaves_its_owner_just_what_it_had`.

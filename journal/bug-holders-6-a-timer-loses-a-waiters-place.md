@@ -1,4 +1,4 @@
-# holders-6: a program with an interval timer never gets a busy lock (open)
+# holders-6: a program with an interval timer never got a busy lock
 
 **Found by** an outside tester of open, locked and mapped files (a model).
 
@@ -11,6 +11,11 @@
 
 **Cause.** Each signal cancels the ticket (`client/src/locks.rs`). The kernel restarts the call, which joins at the back, with a new clock for passing the queue (`shard/src/leader/query.rs`).
 
-**Not fixed yet.** The fix to try: remember a cancelled waiter's age for a second, and give it to the same owner's next request for the same lock.
+**Fix.** From level 8 a waiter's place is the log index at which it joined. The mount remembers an interrupted waiter's place for 5 s, and sends it with the same owner's next request for that lock (`client/src/lock_waits.rs`).
+The clock for passing the queue goes by the place too (`shard/src/leader/lock_queues.rs`).
 
-**Test.** `calls`: `lock_waits::a_waiter_with_an_interval_timer_passes_a_stuck_queue`, which is expected to fail. It has the second form.
+Leaving the ticket in the queue was the other option. But the daemon cannot tell a call that will be restarted from one that has been given up, and that one must not get the lock.
+
+**Cost.** A number in each such request.
+
+**Tests.** `calls`: `lock_waits::a_waiter_with_an_interval_timer_passes_a_stuck_queue` has the second form, and failed before. `a_waiter_that_comes_back_has_its_old_place`, in `baton-shard`, has the order.

@@ -5,8 +5,9 @@
 //! themselves. The old one repeats its unlock, and lets that owner ask for nothing else meanwhile.
 //! The new one has its next request wait until the log shows its grant.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{cell::RefMut, collections::BTreeMap, rc::Rc};
 
+use baton_host::Signal;
 use baton_wire::{
     Errno, SessionId,
     fs::{Lock, LockMode},
@@ -24,24 +25,61 @@ struct Calls {
     count: usize,
     /// They are a final unlock or its repeat, and no other may begin.
     is_final: bool,
+    /// How many are taking back a request that failed. No other may begin meanwhile.
+    undoing: usize,
+    /// How many have begun since there were none.
+    ever: usize,
+    begun: Signal,
+}
+
+impl Calls {
+    fn bar_others(&self) -> bool {
+        self.is_final || self.undoing > 0
+    }
 }
 
 /// Counts as under way until it is dropped.
 pub(crate) struct LockCall {
-    file: Rc<File>,
+    pub(crate) file: Rc<File>,
     owner: Owner,
+    is_undoing: bool,
 }
 
 impl LockCalls {
     pub(crate) fn has_final(&self) -> bool {
-        self.0.values().any(|calls| calls.is_final)
+        self.0.values().any(Calls::bar_others)
     }
 }
 
 impl LockCall {
     fn new(file: &Rc<File>, owner: Owner) -> Self {
-        file.lock_calls.borrow_mut().0.entry(owner).or_default().count += 1;
-        Self { file: file.clone(), owner }
+        let call = Self { file: file.clone(), owner, is_undoing: false };
+        let mut calls = call.owners_calls();
+        (calls.count, calls.ever) = (calls.count + 1, calls.ever + 1);
+        calls.begun.notify();
+        drop(calls);
+        call
+    }
+
+    pub(crate) fn undoing(file: &Rc<File>, owner: Owner) -> Self {
+        let mut call = Self::new(file, owner);
+        call.is_undoing = true;
+        call.owners_calls().undoing += 1;
+        call
+    }
+
+    fn owners_calls(&self) -> RefMut<'_, Calls> {
+        RefMut::map(self.file.lock_calls.borrow_mut(), |all| all.0.entry(self.owner).or_default())
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.owners_calls().count == 1
+    }
+
+    /// Finishes once the owner has had another call under way.
+    pub(crate) async fn await_company(&self) {
+        let begun = self.owners_calls().begun.clone();
+        begun.until(|| self.owners_calls().ever > 1).await;
     }
 
     /// False if the owner has another call under way.
@@ -54,6 +92,7 @@ impl LockCall {
 
 impl Drop for LockCall {
     fn drop(&mut self) {
+        self.owners_calls().undoing -= usize::from(self.is_undoing);
         let mut all = self.file.lock_calls.borrow_mut();
         match all.0.get_mut(&self.owner) {
             Some(Calls { count: count @ 2.., .. }) => *count -= 1,
@@ -80,7 +119,7 @@ impl Client {
 
     async fn await_final_unlock(&self, file: &File, owner: Owner) -> Result<()> {
         let mut patience = Patience::new(self);
-        while file.lock_calls.borrow().0.get(&owner).is_some_and(|calls| calls.is_final) {
+        while file.lock_calls.borrow().0.get(&owner).is_some_and(Calls::bar_others) {
             patience.wait(&file.changed, "an earlier unlock").await?;
         }
         Ok(())
@@ -94,6 +133,7 @@ impl Client {
         call: &LockCall,
         lock: Lock,
         wait: bool,
+        place: Option<u64>,
     ) -> Result<Detail> {
         let (file, ino) = (&call.file, call.file.ino);
         // An inherited waiter's call has yet to be made again, so it is not counted.
@@ -102,8 +142,12 @@ impl Client {
             && call.make_final();
         let final_in = is_final.then(|| self.0.cache.borrow_mut().shard(ino.shard()).term());
         let after = file.locks.borrow().early.clone();
-        let change =
-            Change::Lock { ino, lock, wait, handoff: Handoff { final_in, after: after.clone() } };
+        let change = Change::Lock {
+            ino,
+            lock,
+            wait,
+            handoff: Handoff { final_in, after: after.clone(), place },
+        };
         let outcome =
             self.finish(pending, change.clone()).await.map_or(Err(Errno::IO), |it| it.outcome);
         if outcome != Err(Errno::IO) {

@@ -6,11 +6,12 @@
 //! or chunk name is used twice (I6), and locks keep their owners and their places in the queues.
 
 use baton_host::{Map, Set};
-use baton_wire::{Errno, Ino, Level, SessionId, ShardId, Since, fs::Lock};
+use baton_wire::{Errno, Ino, Level, SessionId, ShardId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Client, Handle, claim::Grant, closing::Closing, files::File, locks::HeldLocks,
+    Access, Client, Handle, claim::Grant, closing::Closing, files::File, lock_waits::Waiter,
+    locks::HeldLocks,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -69,34 +70,6 @@ impl Handover {
     }
 }
 
-/// A lock that is in its shard's queue.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Waiter {
-    pub(crate) handle: Handle,
-    pub(crate) lock: Lock,
-    pub(crate) session: SessionId,
-    pub(crate) ticket: u64,
-}
-
-#[derive(Default)]
-pub(crate) struct Waiters {
-    /// Those that a call is waiting for, by ticket.
-    pub(crate) queued: Map<u64, Waiter>,
-    /// Those whose calls are about to be made again.
-    inherited: Vec<Waiter>,
-}
-
-impl Waiters {
-    pub(crate) fn has_inherited(&self) -> bool {
-        !self.inherited.is_empty()
-    }
-
-    pub(crate) fn claim(&mut self, handle: Handle, lock: &Lock) -> Option<Waiter> {
-        let at = self.inherited.iter().position(|it| it.handle == handle && it.lock == *lock)?;
-        Some(self.inherited.swap_remove(at))
-    }
-}
-
 impl Client {
     /// Starts committing every buffer, and returning its write token. True if nothing is left to
     /// do: no write is unsaved, and no change is unanswered.
@@ -144,7 +117,8 @@ impl Client {
     /// task of this client may run afterwards.
     pub fn hand_over(&self) -> Handover {
         let (files, channels) = (self.0.files.borrow(), self.0.channels.borrow());
-        let locks = files.all().into_iter().map(|file| (file.ino, file.locks.borrow().clone()));
+        let level = self.0.host.level().get();
+        let locks = files.all().into_iter().map(|file| (file.ino, file.locks.borrow().at(level)));
         let by_handle = self.0.host.level().get() >= Level(8);
         let untold = files.losses.untold.iter().map(|(ino, cause)| (*ino, *cause));
         let folded =

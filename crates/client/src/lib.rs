@@ -33,6 +33,7 @@ mod holes;
 mod kernel;
 mod line;
 mod listing;
+mod lock_waits;
 mod locks;
 mod losses;
 mod names;
@@ -133,7 +134,7 @@ struct Mount {
     renames: RefCell<Vec<[Token; 2]>>,
 
     files: RefCell<files::Files>,
-    waiters: RefCell<handover::Waiters>,
+    waiters: RefCell<lock_waits::Waiters>,
     /// One unit for each buffered byte.
     dirty: Gate,
     survey: Cell<room::Survey>,

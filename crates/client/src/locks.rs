@@ -1,13 +1,13 @@
 //! `fcntl` and `flock` locks. The shard's log holds them; the mount remembers only enough to write
 //! through inside them and to drop them at close.
 
-use std::{collections::BTreeMap, future::pending, pin::pin, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, pin::pin, rc::Rc};
 
-use baton_host::{Either, race};
+use baton_host::Set;
 use baton_wire::{
-    Errno, Ino, SessionId,
+    Errno, Ino, Level, SessionId, Since,
     fs::{Lock, LockFamily, LockMode},
-    shard::{Change, Detail, Query, ticket},
+    shard::{Change, Detail, Handoff, Query, ticket},
     timing::HOLD,
     token::AwaitReleases,
 };
@@ -15,7 +15,8 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Client, Handle, Result, files::File, handover::Waiter, patience::Patience, request::unexpected,
+    Client, Handle, Result, files::File, handoff::LockCall, lock_waits::Waiter, patience::Patience,
+    request::unexpected,
 };
 
 pub(crate) type Owner = (LockFamily, u64);
@@ -24,7 +25,7 @@ pub(crate) type Owner = (LockFamily, u64);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct HeldLocks {
     by_owner: BTreeMap<Owner, Held>,
-    /// The tickets of waiters whose callers have given up. They may be in the queue still.
+    /// The tickets of waiters whose callers gave up on an earlier release. They may be in the queue still.
     strays: Vec<u64>,
     /// The tickets that were granted early, and that the log may not show as granted yet.
     pub(crate) early: Vec<u64>,
@@ -40,11 +41,25 @@ struct Held {
     ranges: Vec<(u64, u64)>,
     /// The number of the owner's latest grant.
     grant: u64,
+    /// Those of the ranges that are known not to be exclusive.
+    #[serde(with = "Since::<8>")]
+    shared: Vec<(u64, u64)>,
+}
+
+/// What is left of inclusive ranges without another.
+fn without(ranges: &[(u64, u64)], (from, to): (u64, u64)) -> Vec<(u64, u64)> {
+    let before = |&(start, end): &(u64, u64)| (start < from).then(|| (start, end.min(from - 1)));
+    let after = |&(start, end): &(u64, u64)| (end > to).then(|| (start.max(to + 1), end));
+    ranges.iter().flat_map(|range| before(range).into_iter().chain(after(range))).collect()
 }
 
 impl HeldLocks {
     pub(crate) fn is_empty(&self) -> bool {
         self.by_owner.is_empty()
+    }
+
+    pub(crate) fn has_owner(&self, lock: &Lock) -> bool {
+        self.by_owner.contains_key(&(lock.family, lock.owner))
     }
 
     pub(crate) fn has_any_through(&self, handle: Handle) -> bool {
@@ -80,22 +95,49 @@ impl HeldLocks {
             return;
         }
         let old = self.by_owner.remove(&owner);
-        let mut ranges = Vec::new();
-        for &(start, end) in old.iter().flat_map(|held| &held.ranges) {
-            if start < lock.start {
-                ranges.push((start, end.min(lock.start - 1)));
-            }
-            if end > lock.end {
-                ranges.push((start.max(lock.end + 1), end));
-            }
-        }
-        if lock.mode != LockMode::Unlock {
-            ranges.push((lock.start, lock.end));
-        }
+        let (ranges, shared) = old.map(|held| (held.ranges, held.shared)).unwrap_or_default();
+        let range = (lock.start, lock.end);
+        let (mut ranges, mut shared) = (without(&ranges, range), without(&shared, range));
+        ranges.extend((lock.mode != LockMode::Unlock).then_some(range));
+        shared.extend((lock.mode == LockMode::Shared).then_some(range));
         if !ranges.is_empty() {
-            self.by_owner.insert(owner, Held { handle, ranges, grant });
+            self.by_owner.insert(owner, Held { handle, ranges, grant, shared });
         }
     }
+
+    /// The requests that leave the owner with what it has been told of, whether or not this one was granted.
+    fn undoing(&self, lock: Lock) -> Vec<Lock> {
+        let held = self.by_owner.get(&(lock.family, lock.owner));
+        let ranges = held.iter().flat_map(|held| &held.ranges);
+        let new = ranges.fold(vec![(lock.start, lock.end)], |left, range| without(&left, *range));
+        let shared = held.iter().flat_map(|held| &held.shared);
+        let upgraded = shared
+            .map(|&(start, end)| (start.max(lock.start), end.min(lock.end)))
+            .filter(|(start, end)| start <= end && lock.mode == LockMode::Exclusive);
+        let to = |mode| move |(start, end)| Lock { mode, start, end, ..lock };
+        new.into_iter()
+            .map(to(LockMode::Unlock))
+            .chain(upgraded.map(to(LockMode::Shared)))
+            .collect()
+    }
+
+    /// As much as a handover at this level can say.
+    pub(crate) fn at(&self, level: Level) -> Self {
+        let mut locks = self.clone();
+        if level < Level(8) {
+            locks.by_owner.values_mut().for_each(|held| held.shared.clear());
+        }
+        locks
+    }
+}
+
+/// A program's call, which may take several requests.
+struct Attempt {
+    file: Rc<File>,
+    handle: Handle,
+    lock: Lock,
+    /// The session and ticket of the latest request, once any may have been granted.
+    sent: Cell<Option<(SessionId, u64)>>,
 }
 
 impl Client {
@@ -108,43 +150,79 @@ impl Client {
         wait: bool,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
+        self.lock_and(handle, lock, wait, interrupted, async || Ok(())).await
+    }
+
+    /// The same, with a last step for when the lock has been granted. A call that fails, even in that
+    /// step, leaves the owner with no lock that it did not have before.
+    pub async fn lock_and(
+        &self,
+        handle: Handle,
+        lock: Lock,
+        mut wait: bool,
+        interrupted: impl Future<Output = ()>,
+        last_step: impl AsyncFn() -> Result<()>,
+    ) -> Result<()> {
         let file = self.0.files.borrow().file_of(handle).ok_or(Errno::BADF)?;
-        let mut interrupted = pin!(interrupted.fuse());
-        let outcome = loop {
-            let late_unlocks = file.late_unlocks.get();
-            let outcome = self.request_lock(handle, lock, wait, &mut interrupted).await;
-            // Another thread's `close` has left an unlock behind, which may undo this grant. The
-            // next request waits for it.
-            if outcome.is_err() || file.late_unlocks.get() == late_unlocks {
-                break outcome;
+        let attempt = Attempt { file: file.clone(), handle, lock, sent: Cell::default() };
+        let (mut interrupted, mut has_tested) = (pin!(interrupted.fuse()), false);
+        let locking = async {
+            loop {
+                let late_unlocks = file.late_unlocks.get();
+                let call = self.begin_lock_call(&file, (lock.family, lock.owner)).await?;
+                match self.request_lock(&attempt, &call, wait, &mut interrupted).await {
+                    // The way may be clear by now. A lock that is in it next was granted during this
+                    // call, so a second refusal is not on account of a handle that had been closed before.
+                    Err(Errno::AGAIN) if !has_tested => {
+                        self.test_lock(handle, lock)
+                            .await?
+                            .map_or(Ok(()), |_| Err(Errno::AGAIN))?;
+                        (has_tested, wait) = (true, false);
+                        continue;
+                    }
+                    outcome => outcome?,
+                }
+                last_step().await?;
+                // Another thread's `close` or failure has left an unlock behind, which may undo this
+                // grant. The next request waits for it.
+                if file.late_unlocks.get() != late_unlocks {
+                    continue;
+                }
+                if let Some((session, _)) = attempt.sent.get() {
+                    if !self.session_is(session) {
+                        return Err(Errno::IO);
+                    }
+                    file.locks.borrow_mut().record(handle, &lock, 0);
+                }
+                return Ok(());
             }
         };
-        if outcome != Err(Errno::AGAIN) || self.test_lock(handle, lock).await?.is_some() {
-            return outcome;
-        }
-        // The way is clear now. A lock that is in it next was granted during this call, so a
-        // second refusal is not on account of a handle that had been closed before.
-        self.request_lock(handle, lock, false, pending()).await
+        locking.await.inspect_err(|_| self.undo_later(&attempt))
     }
 
     async fn request_lock(
         &self,
-        handle: Handle,
-        lock: Lock,
+        attempt: &Attempt,
+        call: &LockCall,
         wait: bool,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
-        let file = &self.0.files.borrow().file_of(handle).ok_or(Errno::BADF)?;
-        let call = self.begin_lock_call(file, (lock.family, lock.owner)).await?;
+        let Attempt { ref file, handle, lock, ref sent } = *attempt;
+        let is_unlock = lock.mode == LockMode::Unlock;
+        let note = |Waiter { session, ticket, .. }, outcome: Result<()>| {
+            if !is_unlock && matches!(outcome, Ok(()) | Err(Errno::IO)) {
+                sent.set(Some((session, ticket)));
+            }
+            if self.session_is(session) { outcome } else { Err(Errno::IO) }
+        };
         if let Some(waiter) = self.inherited_waiter(handle, &lock).await {
-            let outcome = self.await_lock(file, waiter, interrupted).await;
-            return self.note_outcome(file, waiter, true, 0, outcome);
+            return note(waiter, self.await_lock(call, waiter, interrupted).await);
         }
         let open = self.0.files.borrow().even_if_failed(handle)?;
         // A handle that has only lost writes still has its locks, so an unlock reports that afterwards.
-        let is_unlock = lock.mode == LockMode::Unlock;
         let check = || if is_unlock && !open.fenced.get() { Ok(()) } else { open.check() };
         check()?;
+        let place = self.0.waiters.borrow_mut().take_kept_place(handle, &lock);
         self.await_releases(file).await?;
         // A closed handle's release may be later still, and this one may have its owner number.
         file.locks.borrow_mut().move_to((lock.family, lock.owner), handle);
@@ -155,52 +233,59 @@ impl Client {
         self.cancel_strays(session, file).await?;
         let pending = self.begin(session, file.ino.shard(), Vec::new());
         let (ticket, grants) = (ticket(session, pending.seq), file.locks.borrow().grants);
-        let waiter = Waiter { handle, lock, session, ticket };
-        let outcome = match self.submit_lock(session, pending, &call, lock, wait).await {
-            Ok(Detail::Queued { .. }) => self.await_lock(file, waiter, interrupted).await,
+        let waiter = Waiter { handle, lock, session, ticket, place: None };
+        let outcome = match self.submit_lock(session, pending, call, lock, wait, place).await {
+            Ok(Detail::Queued { place, .. }) => {
+                // The leader may hear of a new level first.
+                let place = place.filter(|_| self.0.host.level().get() >= Lock::PLACES_LEVEL);
+                self.await_lock(call, Waiter { place, ..waiter }, interrupted).await
+            }
             outcome => outcome.map(drop),
         };
-        self.note_outcome(file, waiter, wait, grants, outcome)?;
-        if is_unlock { open.check() } else { Ok(()) }
+        note(waiter, outcome)?;
+        if !is_unlock {
+            return Ok(());
+        }
+        file.locks.borrow_mut().record(handle, &lock, grants);
+        open.check()
     }
 
-    /// This call's place in the queue, if it had one before a restart and the session has lasted.
-    async fn inherited_waiter(&self, handle: Handle, lock: &Lock) -> Option<Waiter> {
-        let waiter = self.0.waiters.borrow_mut().claim(handle, lock)?;
-        let _may_not_know_yet = self.session().await;
-        self.session_is(waiter.session).then_some(waiter)
+    /// Takes back a request that failed, but may have been granted or may yet be.
+    fn undo_later(&self, attempt: &Attempt) {
+        let Some((session, ticket)) = attempt.sent.get().filter(|it| self.session_is(it.0)) else {
+            return;
+        };
+        let (file, lock, ino) = (attempt.file.clone(), attempt.lock, attempt.file.ino);
+        let call = LockCall::undoing(&file, (lock.family, lock.owner));
+        if !call.is_alone() {
+            file.late_unlocks.update(|late_unlocks| late_unlocks + 1);
+        }
+        self.spawn(|client| async move {
+            let after = file.locks.borrow().early.clone();
+            // An early grant is certain, and the unlock waits for it.
+            if !after.contains(&ticket) {
+                client.insist(session, ino, Change::CancelLock { ino, ticket }).await;
+            }
+            let (handoff, mut done) = (Handoff { after, ..Handoff::default() }, Vec::new());
+            // Another thread's call may end meanwhile, and change what the owner should have.
+            let steps = || file.locks.borrow().undoing(lock);
+            while steps() != done {
+                done = steps();
+                for &lock in &done {
+                    let step = Change::Lock { ino, lock, wait: false, handoff: handoff.clone() };
+                    client.insist(session, ino, step).await;
+                }
+            }
+            drop(call);
+        });
     }
 
     pub(crate) fn inherit_locks(&self, session: SessionId, ino: Ino, locks: HeldLocks) {
-        locks.strays.iter().for_each(|ticket| self.cancel_later(session, ino, *ticket));
+        for &ticket in &locks.strays {
+            let cancel = Change::CancelLock { ino, ticket };
+            self.spawn(|client| async move { client.insist(session, ino, cancel).await });
+        }
         self.file(ino).locks.replace(locks);
-    }
-
-    fn cancel_later(&self, session: SessionId, ino: Ino, ticket: u64) {
-        let cancel = Change::CancelLock { ino, ticket };
-        self.spawn(|client| async move { client.insist(session, ino, cancel).await });
-    }
-
-    fn note_outcome(
-        &self,
-        file: &File,
-        Waiter { handle, lock, session, ticket }: Waiter,
-        wait: bool,
-        grants: u64,
-        outcome: Result<()>,
-    ) -> Result<()> {
-        if !self.session_is(session) {
-            return Err(Errno::IO);
-        }
-        if wait && outcome == Err(Errno::IO) {
-            file.locks.borrow_mut().strays.push(ticket);
-            self.cancel_later(session, file.ino, ticket);
-        }
-        // After `EIO` the lock may be ours all the same, so a close must try to release it.
-        if outcome.is_ok() || (outcome == Err(Errno::IO) && lock.mode != LockMode::Unlock) {
-            file.locks.borrow_mut().record(handle, &lock, grants);
-        }
-        outcome
     }
 
     pub fn has_locks(&self, ino: Ino) -> bool {
@@ -211,6 +296,15 @@ impl Client {
     pub fn has_locked_through(&self, handle: Handle) -> bool {
         let file = self.0.files.borrow().file_of(handle);
         file.is_some_and(|it| it.locks.borrow().has_any_through(handle))
+    }
+
+    /// The handles through which a lock is held, or has been lost.
+    pub fn locked_handles(&self) -> Set<Handle> {
+        let mut handles: Set<_> = self.lost_locks().keys().copied().collect();
+        for file in self.0.files.borrow().all() {
+            handles.extend(file.locks.borrow().by_owner.values().map(|held| held.handle));
+        }
+        handles
     }
 
     pub fn range_owners_through(&self, handle: Handle) -> Vec<u64> {
@@ -272,37 +366,13 @@ impl Client {
 
     /// It must come before an unlock, or a stray could be granted afterwards and held for ever.
     async fn cancel_strays(&self, session: SessionId, file: &File) -> Result<()> {
-        let (ino, strays) = (file.ino, file.locks.borrow().strays.clone());
-        for ticket in strays {
+        let (ino, next) = (file.ino, || file.locks.borrow().strays.last().copied());
+        while let Some(ticket) = next() {
             let pending = self.begin(session, ino.shard(), Vec::new());
             self.finish(pending, Change::CancelLock { ino, ticket }).await?.outcome?;
             file.locks.borrow_mut().strays.retain(|stray| *stray != ticket);
         }
         Ok(())
-    }
-
-    async fn await_lock(
-        &self,
-        file: &File,
-        waiter: Waiter,
-        interrupted: impl Future<Output = ()>,
-    ) -> Result<()> {
-        let (ino, Waiter { session, ticket, .. }) = (file.ino, waiter);
-        self.0.waiters.borrow_mut().queued.insert(ticket, waiter);
-        let granted = self.ask(ino.shard(), Query::AwaitLock { ino, ticket });
-        let ending = race(granted, interrupted).await;
-        self.0.waiters.borrow_mut().queued.remove(&ticket);
-        if let Either::Left(answer) = ending {
-            if answer.map_err(|_| Errno::IO)?.outcome == Ok(Detail::GrantedEarly) {
-                file.locks.borrow_mut().early.push(ticket);
-            }
-            return Ok(());
-        }
-        let pending = self.begin(session, ino.shard(), Vec::new());
-        match self.finish(pending, Change::CancelLock { ino, ticket }).await?.outcome? {
-            Detail::Cancelled => Err(Errno::INTR),
-            _ => Ok(()),
-        }
     }
 
     /// Closing any descriptor of a file drops the process's range locks on it. The descriptor is
@@ -347,7 +417,11 @@ impl Client {
     }
 
     async fn unlock_all(&self, file: &Rc<File>, (family, owner): Owner) -> Result<()> {
-        let held = file.locks.borrow().by_owner.get(&(family, owner)).map(|held| held.handle);
+        let held = file.locks.borrow_mut().by_owner.get_mut(&(family, owner)).map(|held| {
+            // The undoing of a failed upgrade must not bring these back.
+            held.shared.clear();
+            held.handle
+        });
         let Some(handle) = held else { return Ok(()) };
         let call = self.begin_lock_call(file, (family, owner)).await?;
         self.drain(file).await?;
@@ -356,7 +430,7 @@ impl Client {
         let lock = Lock { family, owner, pid: 0, mode: LockMode::Unlock, start: 0, end: u64::MAX };
         let pending = self.begin(session, file.ino.shard(), Vec::new());
         let grants = file.locks.borrow().grants;
-        self.submit_lock(session, pending, &call, lock, false).await?;
+        self.submit_lock(session, pending, &call, lock, false, None).await?;
         file.locks.borrow_mut().record(handle, &lock, grants);
         Ok(())
     }

@@ -223,6 +223,7 @@ impl Filesystem {
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
                 filesystem.review_debts();
+                filesystem.review_locked_handles();
                 let is_open = |handle| filesystem.files.borrow().contains_key(&handle);
                 filesystem.holders.review(&filesystem.client, is_open);
             }

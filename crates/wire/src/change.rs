@@ -105,8 +105,8 @@ pub enum Change {
     },
 }
 
-/// What lets a waiter have a lock before the unlock that frees it has been logged. See
-/// `journal/passing-a-lock-early.md`.
+/// What decides who has a lock next, and lets it have it before the unlock that frees it has been
+/// logged. See `journal/passing-a-lock-early.md`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handoff {
     /// The unlock is *final*: its owner has no other request under way for the file, and makes none
@@ -115,6 +115,9 @@ pub struct Handoff {
     pub final_in: Option<u64>,
     /// The sender's tickets that were granted early. The request waits until they have left the queue.
     pub after: Vec<u64>,
+    /// The place in the queue that this wait had before a signal interrupted it.
+    #[serde(with = "crate::Since::<8>")]
+    pub place: Option<u64>,
 }
 
 impl Change {
@@ -183,6 +186,9 @@ pub enum Detail {
     Conflict(Option<(SessionId, Lock)>),
     Queued {
         ticket: u64,
+        /// Lower ones are ahead.
+        #[serde(with = "crate::Since::<8>")]
+        place: Option<u64>,
     },
     Cancelled,
     /// The lock's holder has let go for good, and whatever happens the log will give it to this

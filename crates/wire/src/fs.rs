@@ -286,7 +286,7 @@ pub enum LockFamily {
     Flock,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {
     Shared,
     Exclusive,
@@ -302,4 +302,16 @@ pub struct Lock {
     pub mode: LockMode,
     pub start: u64,
     pub end: u64,
+}
+
+/// A lock, apart from whose it is.
+pub type LockShape = (LockFamily, LockMode, u64, u64);
+
+impl Lock {
+    /// From this level each waiter has a numbered place in its queue.
+    pub const PLACES_LEVEL: crate::Level = crate::Level(8);
+
+    pub fn shape(&self) -> LockShape {
+        (self.family, self.mode, self.start, self.end)
+    }
 }

@@ -2,7 +2,7 @@
 
 use crate::Cluster;
 
-/// An open bug: each signal starts the ten seconds again.
+/// No signal may start the ten seconds again.
 #[test]
 fn a_waiter_with_an_interval_timer_passes_a_stuck_queue() {
     Cluster::up().sh(r#"touch mnt/0/lock; exec 3<mnt/0/lock; flock --shared 3

@@ -660,7 +660,6 @@ fn a_lock_on_a_directory_excludes_other_nodes() {
     assert!(here.try_lock().is_err() || there.try_lock().is_err());
 }
 
-/// An open bug: a handle that has ever locked counts as a holder after a crash.
 #[test]
 fn a_job_that_had_given_its_lock_up_before_a_crash_goes_on() {
     let farm = farm_with_list();
@@ -675,7 +674,6 @@ fn a_job_that_had_given_its_lock_up_before_a_crash_goes_on() {
     assert!(idler.can("mkdir $tree/frames"));
 }
 
-/// An open bug: a wait that has failed is recorded as a lock that is held.
 #[test]
 fn a_job_whose_wait_for_a_lock_failed_in_a_cut_goes_on() {
     let farm = farm_with_list();

@@ -55,12 +55,6 @@ impl Filesystem {
         wait: bool,
     ) -> Result {
         let lock = convert::lock(args)?;
-        if lock.mode != LockMode::Unlock
-            && let Some(file) = self.files.borrow_mut().get_mut(&args.handle)
-            && !std::mem::replace(&mut file.has_locked, true)
-        {
-            self.caches.enter_handle(args.handle, request.ino, *file, true);
-        }
         // The kernel sends an interrupt only for a request that we have read, and this line runs
         // before the next read. So an interrupt is kept even if the lock is not queued yet.
         let (interrupt, interrupted) = oneshot::channel();
@@ -76,19 +70,46 @@ impl Filesystem {
                 self.save_stores(request).await;
                 self.settle_orphans(request.ino).await;
             }
-            self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await?;
-            Result::Ok(claim)
+            let accept = async || {
+                let Some(claim) = claim else { return Ok(()) };
+                // The lock's last holder need not have synced or closed the file.
+                self.refresh(request.ino).await?;
+                self.holders.note(claim)
+            };
+            self.client
+                .lock_and(Handle(args.handle), lock, wait, interrupted.map(drop), accept)
+                .await
         };
         let outcome = locking.await;
         self.lock_waiters.borrow_mut().remove(&request.unique);
         self.lock_ranges.borrow_mut().remove(&request.unique);
-        if let Some(claim) = outcome? {
+        outcome?;
+        if lock.mode != LockMode::Unlock {
             self.caches.raise_stake(request.ino, Stake::Locks);
-            self.holders.note(claim)?;
-            // The lock's last holder need not have synced or closed the file.
-            self.refresh(request.ino).await?;
+            self.mark_locked(args.handle, true);
         }
         self.done(request)
+    }
+
+    /// Tells the ledger whether a crash would cost the handle a lock.
+    fn mark_locked(&self, handle: u64, has_locked: bool) {
+        if let Some(file) = self.files.borrow_mut().get_mut(&handle)
+            && std::mem::replace(&mut file.has_locked, has_locked) != has_locked
+            && let Some(ino) = self.client.ino_of(Handle(handle))
+        {
+            self.caches.enter_handle(handle, ino, *file, true);
+        }
+    }
+
+    /// A process's locks move between its handles, so the new one is marked before the old is cleared.
+    pub(super) fn review_locked_handles(&self) {
+        let locked = self.client.locked_handles();
+        locked.iter().for_each(|handle| self.mark_locked(handle.0, true));
+        let files = self.files.borrow();
+        let marked = files.iter().filter(|(_, file)| file.has_locked).map(|(handle, _)| *handle);
+        let unlocked: Vec<_> = marked.filter(|handle| !locked.contains(&Handle(*handle))).collect();
+        drop(files);
+        unlocked.into_iter().for_each(|handle| self.mark_locked(handle, false));
     }
 
     /// A request that the last daemon had queued keeps the range that it was queued with.

@@ -120,7 +120,7 @@ impl Leader {
             contended: self.heat.borrow().is_contended(&token, now),
             in_transaction: inode.is_in_doubt(),
             locks: locks.held.iter().map(|held| (held.session, held.lock)).collect(),
-            waiters: locks.waiting.iter().map(waited).collect(),
+            waiters: records.waiters(ask.ino).iter().map(waited).collect(),
             inline: inode.inline,
             trios: trios.into_iter().collect(),
         }))

@@ -4,26 +4,41 @@
 //! starts while the unlock is still being logged, the file's read token travels with the lock, and
 //! the unlock and those who only join the queue share the sync of the next write.
 
-use std::{collections::BTreeSet, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
-use baton_host::{Map, race};
+use baton_host::{Gate, Map, Permit, Time, race};
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::LockMode,
-    shard::{Answer, Change, Detail},
+    fs::{LockMode, LockShape},
+    shard::{Answer, Change, Detail, Refusal},
     token::Token,
 };
 
 use super::{Leader, Phase, facts::Report, waits::Waiting};
 use crate::state::{
+    Command,
     change::Order,
-    locks::{Claim, Locks},
+    locks::{Claim, Locks, Waiter},
 };
 
 /// How long a request that nobody else is waiting for waits to share a sync.
 const COMPANY_WITHIN: Duration = Duration::from_millis(2);
 /// How long the leader stays awake after a write that a queue is waiting for: about a commit.
 const AWAKE_FOR: Duration = Duration::from_micros(1500);
+/// How long a lock's waiter stays behind others in the queue while no holder is in its way.
+const OVERTAKE_AFTER: Duration = Duration::from_secs(10);
+/// Lock requests for one file that are being carried out at once. Each reads the file's record, which
+/// grows with its holders, and a burst of thousands must not keep other files waiting.
+const REQUESTS_MAX: u64 = 32;
+
+/// When waiters for each shape of lock were seen to be held up by nothing but the queue, by the log index
+/// at that moment. That holds for all who had their places by then, whether or not they were asking. A
+/// waiter with no place is timed alone, by its ticket.
+pub(super) type Yielding = BTreeMap<((Ino, LockShape, Option<u64>), u64), Time>;
 
 /// The queues as they were read during this tick. Every waiter asks again several times a second,
 /// and decoding its file's whole record each time would cost the square of the queue's length.
@@ -43,19 +58,73 @@ impl KnownQueues {
 }
 
 impl Leader {
-    /// The file's locks, for a ticket's waiter. They may be a tick old only if they say that it
-    /// must go on waiting: a grant is always read from the table.
-    pub(super) fn locks_for_waiter(&self, ino: Ino, ticket: u64) -> Rc<Locks> {
+    pub(super) async fn await_lock(
+        self: &Rc<Self>,
+        session: SessionId,
+        ino: Ino,
+        ticket: u64,
+    ) -> Result<Result<Detail, Errno>, Refusal> {
+        let waiting = self.ticket_waits.join(ticket);
+        loop {
+            // A fence or the end of the file also empties the queue, and that is no grant.
+            self.check_session(session)?;
+            let Some((waiter, locks)) = self.find_waiter(ino, ticket) else {
+                return Ok(self.records().inode(ino).map(|_| Detail::Done).ok_or(Errno::STALE));
+            };
+            if self.heirs.has(&ticket) {
+                return Ok(Ok(Detail::GrantedEarly));
+            }
+            if locks.obstacle(&waiter.claim).is_none() {
+                self.overtake_when_due(ino, waiter);
+            }
+            drop(locks);
+            waiting.signal.wait().await;
+        }
+    }
+
+    /// A ticket's waiter, and the file's locks. They may be a tick old only if it must go on waiting:
+    /// a grant is always read from the table.
+    fn find_waiter(&self, ino: Ino, ticket: u64) -> Option<(Waiter, Rc<Locks>)> {
         let mut known = self.known_queues.borrow_mut();
         let may_have_it = known.served.contains(&ticket) || self.heirs.has(&ticket);
-        match known.locks.get(&ino) {
-            Some(locks) if !may_have_it && locks.waiter(ticket).is_some() => locks.clone(),
-            _ => {
-                let locks = Rc::new(self.records().locks(ino));
-                known.locks.insert(ino, locks.clone());
-                locks
-            }
+        let backlogged = self.records().backlogged(ino, ticket);
+        let find = |locks: &Rc<Locks>| {
+            Some((backlogged.or_else(|| locks.waiter(ticket).copied())?, locks.clone()))
+        };
+        known.locks.get(&ino).filter(|_| !may_have_it).and_then(find).or_else(|| {
+            let locks = Rc::new(self.records().locks(ino));
+            known.locks.insert(ino, locks.clone());
+            find(&locks)
+        })
+    }
+
+    /// Nothing but the queue is in this waiter's way. It asks again at least every `HOLD`.
+    fn overtake_when_due(self: &Rc<Self>, ino: Ino, Waiter { ticket, claim, place, .. }: Waiter) {
+        let (mut yielding, now) = (self.yielding.borrow_mut(), self.host().now());
+        let alike = (ino, claim.lock.shape(), (place == 0).then_some(ticket));
+        yielding.entry((alike, self.group.applied())).or_insert(now);
+        let first = yielding.range((alike, place)..=(alike, u64::MAX)).next();
+        if first.is_some_and(|(_, since)| now - *since >= OVERTAKE_AFTER) {
+            let leader = self.clone();
+            self.spawn(async move { leader.propose(Command::Overtake { ino, ticket }).await });
         }
+    }
+
+    /// Forgets what was noted of the queues, once each tick.
+    pub(super) fn tidy_queues(&self) {
+        let now = self.host().now();
+        self.yielding.borrow_mut().retain(|_, since| now - *since < OVERTAKE_AFTER * 2);
+        self.lock_turns.borrow_mut().retain(|_, gate| gate.taken() > 0);
+        self.known_queues.take();
+    }
+
+    pub(super) async fn await_lock_turn(&self, order: &Order) -> Option<Permit> {
+        let (Change::Lock { ino, .. } | Change::CancelLock { ino, .. }) = order.change else {
+            return None;
+        };
+        let new = || Gate::new(REQUESTS_MAX);
+        let gate = self.lock_turns.borrow_mut().entry(ino).or_insert_with(new).clone();
+        Some(gate.enter(1).await)
     }
 
     /// A whole queue is waiting for such a write, and its commit would wake this thread four times.

@@ -50,7 +50,7 @@ use self::{
     activity::Activity,
     coordinator::Transactions,
     heat::HeatMap,
-    lock_queues::KnownQueues,
+    lock_queues::{KnownQueues, Yielding},
     orphans::Suspects,
     recall::Recalls,
     tokens::TokenTable,
@@ -125,8 +125,8 @@ pub struct Leader {
     ticket_waits: Waits<u64>,
     /// The tickets that may be granted early, while the unlocks before them are being logged.
     heirs: Waits<u64>,
-    /// Since when each of these tickets has been held up by nothing but the queue.
-    yielding: RefCell<Map<u64, Time>>,
+    yielding: RefCell<Yielding>,
+    lock_turns: RefCell<Map<Ino, baton_host::Gate>>,
     known_queues: RefCell<KnownQueues>,
     /// Notified just before each proposal, so that whoever it wakes can share the sync.
     proposing: Signal,
@@ -196,6 +196,7 @@ impl Leader {
             ticket_waits: Waits::default(),
             heirs: Waits::default(),
             yielding: RefCell::default(),
+            lock_turns: RefCell::default(),
             known_queues: RefCell::default(),
             proposing: Signal::default(),
             fenced: Signal::default(),

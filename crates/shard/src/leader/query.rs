@@ -1,6 +1,6 @@
 //! Answers what mounts ask.
 
-use std::{rc::Rc, time::Duration};
+use std::rc::Rc;
 
 use baton_wire::{
     Errno, Ino, SessionId,
@@ -16,9 +16,6 @@ use crate::state::{
     inode::Inode,
     locks::Claim,
 };
-
-/// How long a lock's waiter stays behind others in the queue while no holder is in its way.
-const OVERTAKE_AFTER: Duration = Duration::from_secs(10);
 
 impl Leader {
     pub async fn ask(self: Rc<Self>, ask: Ask) -> Result<Answer, Refusal> {
@@ -188,48 +185,6 @@ impl Leader {
             let pid = if held.session.node == session.node { held.lock.pid } else { 0 };
             (held.session, Lock { pid, ..held.lock })
         }))
-    }
-
-    async fn await_lock(
-        self: &Rc<Self>,
-        session: SessionId,
-        ino: Ino,
-        ticket: u64,
-    ) -> Result<Result<Detail, Errno>, Refusal> {
-        let waiting = self.ticket_waits.join(ticket);
-        loop {
-            // A fence or the end of the file also empties the queue, and that is no grant.
-            self.check_session(session)?;
-            let locks = self.locks_for_waiter(ino, ticket);
-            let Some(claim) = locks.waiter(ticket) else {
-                return Ok(self.records().inode(ino).map(|_| Detail::Done).ok_or(Errno::STALE));
-            };
-            if self.heirs.has(&ticket) {
-                return Ok(Ok(Detail::GrantedEarly));
-            }
-            if locks.obstacle(claim).is_none() {
-                self.overtake_when_due(ino, ticket);
-            }
-            drop(locks);
-            waiting.signal.wait().await;
-        }
-    }
-
-    /// Nothing but the queue is in this waiter's way. It asks again at least every `HOLD`.
-    fn overtake_when_due(self: &Rc<Self>, ino: Ino, ticket: u64) {
-        let (mut yielding, now) = (self.yielding.borrow_mut(), self.host().now());
-        if now - *yielding.entry(ticket).or_insert(now) >= OVERTAKE_AFTER {
-            yielding.remove(&ticket);
-            let leader = self.clone();
-            self.spawn(async move { leader.propose(Command::Overtake { ino, ticket }).await });
-        }
-    }
-
-    /// Forgets what was noted of the queues, once each tick.
-    pub(super) fn tidy_queues(&self) {
-        let now = self.host().now();
-        self.yielding.borrow_mut().retain(|_, since| now - *since < OVERTAKE_AFTER * 2);
-        self.known_queues.take();
     }
 
     async fn keep_alive(&self, mut inos: Vec<Ino>) -> Result<Detail, Refusal> {

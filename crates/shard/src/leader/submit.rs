@@ -54,11 +54,12 @@ impl Leader {
             None => None,
         };
         let sender = Sender::keeping_all(order.session);
-        let deadline = self.host().now() + PATIENCE;
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
         let (mut coordinator, mut has_had_company) = (Coordinator::new(&self), false);
         let (file, mut changing) = (owners::file_at_stake(&order.change), None);
         let _heir = self.hand_off(&order).await;
+        let _turn = self.await_lock_turn(&order).await;
+        let deadline = self.host().now() + PATIENCE;
         loop {
             self.check()?;
             if let Some(receipt) = self.settled_without_log(&order) {

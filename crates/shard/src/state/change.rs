@@ -246,8 +246,9 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
         Change::Compact { ino, content_version, extent } => {
             content::compact(draft, session, *ino, *content_version, extent)
         }
-        Change::Lock { ino, lock, wait, handoff: _ } => {
-            locks::request(draft, session, *ino, *lock, wait.then(|| ticket(session, order.seq)))
+        Change::Lock { ino, lock, wait, handoff } => {
+            let ticket = wait.then(|| ticket(session, order.seq));
+            locks::request(draft, session, *ino, *lock, ticket, handoff.place)
         }
         Change::CancelLock { ino, ticket } => Ok(locks::cancel(draft, session, *ino, *ticket)),
     }

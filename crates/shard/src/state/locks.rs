@@ -8,19 +8,22 @@
 use std::collections::BTreeMap;
 
 use baton_wire::{
-    Errno, Ino, SessionId,
+    Errno, Ino, SessionId, Since,
     fs::{Lock, LockFamily, LockMode, Timestamp},
     shard::Detail,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
+    backlog::Backlog,
     draft::{Draft, Halt},
     records::{Records, Space},
 };
 
-/// The most locks, held and wanted, on one file. They are stored as one record.
+/// The most locks, held and wanted, on one file.
 const LOCKS_MAX: usize = 16 * 1024;
+/// A queue has no backlog until it is longer than this.
+const SHORT_QUEUE: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
@@ -62,14 +65,20 @@ pub struct Waiter {
     pub claim: Claim,
     /// Only shown to operators.
     pub since: Timestamp,
+    /// The log index at which it first joined the queue.
+    #[serde(with = "Since::<8>")]
+    pub place: u64,
 }
 
 /// The locks on one file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Locks {
     pub held: Vec<Claim>,
-    /// Oldest first.
+    /// Oldest first. It has the first waiter for each shape of lock, and all whose owners hold any.
     pub waiting: Vec<Waiter>,
+    /// How many more are in the [`Backlog`].
+    #[serde(with = "Since::<8>")]
+    backlogged: usize,
 }
 
 impl Locks {
@@ -83,8 +92,17 @@ impl Locks {
         self.held.iter().find(|held| held.same_owner(claim) && held.overlaps(claim))
     }
 
-    pub fn waiter(&self, ticket: u64) -> Option<&Claim> {
-        self.waiting.iter().find(|waiter| waiter.ticket == ticket).map(|waiter| &waiter.claim)
+    /// Leaves out the backlog.
+    pub fn waiter(&self, ticket: u64) -> Option<&Waiter> {
+        self.waiting.iter().find(|waiter| waiter.ticket == ticket)
+    }
+
+    fn count(&self) -> usize {
+        self.held.len() + self.waiting.len() + self.backlogged
+    }
+
+    fn owner_holds_any(&self, claim: &Claim) -> bool {
+        self.held.iter().any(|held| held.same_owner(claim))
     }
 
     /// The ticket of the waiter that is certain to hold next what this unlock frees, however the
@@ -94,7 +112,6 @@ impl Locks {
     /// first waiter for the range. It must want just the same lock, so that nobody else can tell
     /// which of the two holds it meanwhile.
     pub fn heir(&self, unlock: &Claim) -> Option<u64> {
-        let shape = |Claim { lock, .. }: &Claim| (lock.start, lock.end, lock.mode);
         let held =
             self.held.iter().find(|held| held.same_owner(unlock) && held.overlaps(unlock))?;
         let Waiter { ticket, claim, .. } =
@@ -102,16 +119,16 @@ impl Locks {
         let is_certain = held.lock.mode == LockMode::Exclusive
             && unlock.lock.start <= held.lock.start
             && held.lock.end <= unlock.lock.end
-            && shape(claim) == shape(held)
+            && claim.lock.shape() == held.lock.shape()
             && !self.waiting.iter().any(|waiter| waiter.claim.same_owner(unlock))
-            && !self.held.iter().any(|held| held.same_owner(claim));
+            && !self.owner_holds_any(claim);
         is_certain.then_some(*ticket)
     }
 
     /// Whether the claim can be granted with the first `ahead` waiters in front of it.
     fn admits(&self, claim: &Claim, ahead: usize) -> bool {
         self.obstacle(claim).is_none()
-            && (self.held.iter().any(|held| held.same_owner(claim))
+            && (self.owner_holds_any(claim)
                 || !self.waiting[..ahead].iter().any(|waiter| waiter.claim.conflicts(claim)))
     }
 
@@ -137,28 +154,105 @@ impl Locks {
         }
     }
 
-    /// Grants all that can be granted. A grant may be a downgrade, which frees an earlier waiter.
-    fn serve(&mut self, records: Records, served: &mut Vec<u64>) {
-        while let Some(next) =
-            (0..self.waiting.len()).find(|&i| self.admits(&self.waiting[i].claim, i))
-        {
-            self.grant(records, next, served);
+    /// Sets a lock. From now on its owner's waiters ignore the queue, so none may be backlogged.
+    fn give(&mut self, claim: Claim, backlog: &mut Backlog) {
+        let has_backlog = self.backlogged > 0 && !self.owner_holds_any(&claim);
+        self.set(claim);
+        if has_backlog {
+            for ticket in backlog.tickets_of_owner(&claim) {
+                self.bring_forward(ticket, backlog);
+            }
         }
     }
 
-    fn grant(&mut self, records: Records, position: usize, served: &mut Vec<u64>) {
-        let Waiter { ticket, claim, .. } = self.waiting.remove(position);
+    /// Whether setting it would take the file beyond [`LOCKS_MAX`]. Splitting a range adds two at most.
+    fn would_overflow(&self, claim: Claim) -> bool {
+        self.count() + 2 > LOCKS_MAX && {
+            let mut after = self.clone();
+            after.set(claim);
+            after.count() > self.count().max(LOCKS_MAX)
+        }
+    }
+
+    /// Grants all that can be granted. A grant may be a downgrade, which frees an earlier waiter.
+    fn serve(&mut self, backlog: &mut Backlog, served: &mut Vec<u64>) {
+        while let Some(next) =
+            (0..self.waiting.len()).find(|&i| self.admits(&self.waiting[i].claim, i))
+        {
+            self.grant(backlog, next, served);
+        }
+    }
+
+    fn grant(&mut self, backlog: &mut Backlog, position: usize, served: &mut Vec<u64>) {
+        let Waiter { ticket, claim, .. } = self.leave(position, backlog);
         served.push(ticket);
         // A fenced waiter may have been granted the lock early, so it keeps it as a holder would (I3).
-        if !records.is_released(claim.session) {
-            self.set(claim);
+        if !backlog.records.is_released(claim.session) {
+            self.give(claim, backlog);
         }
+    }
+
+    fn has_alike_before(&self, lock: &Lock, place: u64) -> bool {
+        self.waiting.iter().any(|it| it.place < place && it.claim.lock.shape() == lock.shape())
+    }
+
+    /// Takes out the waiters that belong in the backlog. With no places, none does.
+    fn shed(&mut self) -> Vec<Waiter> {
+        let (mut firsts, mut shed) = (BTreeMap::new(), Vec::new());
+        for waiter in std::mem::take(&mut self.waiting) {
+            let first = *firsts.entry(waiter.claim.lock.shape()).or_insert(waiter.place);
+            let is_far_back = self.waiting.len() >= SHORT_QUEUE && first < waiter.place;
+            match is_far_back && !self.owner_holds_any(&waiter.claim) {
+                true => shed.push(waiter),
+                false => self.waiting.push(waiter),
+            }
+        }
+        self.backlogged += shed.len();
+        shed
+    }
+
+    fn remove(&mut self, ticket: u64, backlog: &mut Backlog) {
+        if let Some(position) = self.bring_forward(ticket, backlog) {
+            self.leave(position, backlog);
+        }
+    }
+
+    fn insert(&mut self, waiter: Waiter) {
+        self.waiting.insert(self.waiting.partition_point(|it| it.place <= waiter.place), waiter);
+    }
+
+    /// Gives the waiter's position.
+    fn bring_forward(&mut self, ticket: u64, backlog: &mut Backlog) -> Option<usize> {
+        if let Some(waiter) = backlog.take(ticket) {
+            self.backlogged -= 1;
+            self.insert(waiter);
+        }
+        self.waiting.iter().position(|waiter| waiter.ticket == ticket)
+    }
+
+    fn leave(&mut self, position: usize, backlog: &mut Backlog) -> Waiter {
+        let waiter = self.waiting.remove(position);
+        if self.backlogged > 0
+            && let Some((place, ticket)) = backlog.next_after(&waiter)
+            && !self.has_alike_before(&waiter.claim.lock, place)
+        {
+            self.bring_forward(ticket, backlog);
+        }
+        waiter
     }
 }
 
 impl Records<'_> {
     pub fn has_queue(self, ino: Ino) -> bool {
         self.has(Space::Queue.of(ino))
+    }
+
+    /// Oldest first.
+    pub fn waiters(self, ino: Ino) -> Vec<Waiter> {
+        let mut waiters = self.locks(ino).waiting;
+        waiters.extend(self.backlog(ino));
+        waiters.sort_by_key(|waiter| waiter.place);
+        waiters
     }
 
     /// Leaves out the locks of released sessions.
@@ -172,59 +266,72 @@ impl Records<'_> {
     }
 }
 
-/// With a ticket, a lock that cannot be had at once joins the queue.
+/// With a ticket, a lock that cannot be had at once joins the queue: at the back, or at its old place.
 pub fn request(
     draft: &mut Draft,
     session: SessionId,
     ino: Ino,
     lock: Lock,
     ticket: Option<u64>,
+    old_place: Option<u64>,
 ) -> Result<Detail, Halt> {
     if lock.start > lock.end {
         return Err(Errno::INVAL.into());
     }
     let (claim, since) = (Claim { session, lock }, draft.now);
-    if lock.mode == LockMode::Unlock {
-        edit(draft, ino, |locks| locks.set(claim));
-        return Ok(Detail::Done);
+    let is_unlock = lock.mode == LockMode::Unlock;
+    if !is_unlock {
+        draft.load(ino)?;
     }
-    draft.load(ino)?;
-    let outcome = edit(draft, ino, |locks| {
-        if lock.family == LockFamily::Flock {
+    let has_places = draft.records.table.level() >= Lock::PLACES_LEVEL;
+    let place = has_places.then(|| old_place.unwrap_or(u64::MAX).min(draft.index));
+    let outcome = edit(draft, ino, |locks, backlog| {
+        if lock.family == LockFamily::Flock && !is_unlock {
             locks.held.retain(|held| !held.same_owner(&claim) || held.lock.mode == lock.mode);
         }
         // A request that will not wait fails only for a lock that is held, as `F_GETLK` reports.
-        let ahead = if ticket.is_some() { locks.waiting.len() } else { 0 };
-        if locks.held.len() + locks.waiting.len() >= LOCKS_MAX {
-            Err(Errno::NOLCK)
-        } else if locks.admits(&claim, ahead) {
-            locks.set(claim);
-            Ok(Detail::Done)
-        } else if let Some(ticket) = ticket {
-            locks.waiting.push(Waiter { ticket, claim, since });
-            Ok(Detail::Queued { ticket })
-        } else {
-            Err(Errno::AGAIN)
+        let is_ahead =
+            |it: &Waiter| ticket.is_some() && place.is_none_or(|place| it.place <= place);
+        let is_full = locks.count() >= LOCKS_MAX;
+        if is_full && !is_unlock && !has_places {
+            return Err(Errno::NOLCK);
         }
+        if is_unlock || locks.admits(&claim, locks.waiting.partition_point(is_ahead)) {
+            if has_places && locks.would_overflow(claim) {
+                return Err(Errno::NOLCK);
+            }
+            locks.give(claim, backlog);
+            return Ok(Detail::Done);
+        }
+        let ticket = ticket.ok_or(Errno::AGAIN)?;
+        if is_full {
+            return Err(Errno::NOLCK);
+        }
+        locks.insert(Waiter { ticket, claim, since, place: place.unwrap_or(0) });
+        Ok(Detail::Queued { ticket, place })
     });
     Ok(outcome?)
 }
 
 pub fn cancel(draft: &mut Draft, session: SessionId, ino: Ino, ticket: u64) -> Detail {
-    if draft.records.locks(ino).waiter(ticket).is_none_or(|waiter| waiter.session != session) {
+    let records = draft.records;
+    let waiter =
+        records.backlogged(ino, ticket).or_else(|| records.locks(ino).waiter(ticket).copied());
+    if waiter.is_none_or(|waiter| waiter.claim.session != session) {
         return Detail::Done;
     }
     draft.outcome.served.push(ticket);
-    edit(draft, ino, |locks| locks.waiting.retain(|waiter| waiter.ticket != ticket));
+    edit(draft, ino, |locks, backlog| locks.remove(ticket, backlog));
     Detail::Cancelled
 }
 
 pub fn overtake(draft: &mut Draft, ino: Ino, ticket: u64) {
-    let (records, mut served) = (draft.records, Vec::new());
-    edit(draft, ino, |locks| {
-        let can_pass = |w: &Waiter| w.ticket == ticket && locks.obstacle(&w.claim).is_none();
-        if let Some(position) = locks.waiting.iter().position(can_pass) {
-            locks.grant(records, position, &mut served);
+    let mut served = Vec::new();
+    edit(draft, ino, |locks, backlog| {
+        if let Some(position) = locks.bring_forward(ticket, backlog)
+            && locks.obstacle(&locks.waiting[position].claim).is_none()
+        {
+            locks.grant(backlog, position, &mut served);
         }
     });
     draft.outcome.served.append(&mut served);
@@ -234,26 +341,35 @@ pub fn overtake(draft: &mut Draft, ino: Ino, ticket: u64) {
 pub fn serve_all(draft: &mut Draft) {
     let records = draft.records;
     for (key, ()) in records.under(Space::Queue.key(), usize::MAX) {
-        edit(draft, Ino(key.number(0)), |locks| {
-            locks.waiting.retain(|waiter| !records.is_released(waiter.claim.session));
+        let ino = Ino(key.number(0));
+        let mut gone = records.waiters(ino);
+        gone.retain(|waiter| records.is_released(waiter.claim.session));
+        edit(draft, ino, |locks, backlog| {
+            gone.iter().for_each(|it| locks.remove(it.ticket, backlog))
         });
     }
 }
 
 /// The file is gone.
 pub fn clear(draft: &mut Draft, ino: Ino) {
-    if let Some(locks) = draft.records.get::<Locks>(Space::Locks.of(ino)) {
-        draft.outcome.served.extend(locks.waiting.iter().map(|waiter| waiter.ticket));
+    if draft.records.has(Space::Locks.of(ino)) {
+        let mut backlog = Backlog::of(draft.records, ino);
+        for Waiter { ticket, .. } in draft.records.waiters(ino) {
+            backlog.take(ticket);
+            draft.outcome.served.push(ticket);
+        }
+        backlog.save(draft, Vec::new());
         draft.delete(Space::Locks.of(ino));
         draft.delete(Space::Queue.of(ino));
     }
 }
 
-fn edit<T>(draft: &mut Draft, ino: Ino, change: impl FnOnce(&mut Locks) -> T) -> T {
-    let mut locks = draft.records.locks(ino);
+fn edit<T>(draft: &mut Draft, ino: Ino, change: impl FnOnce(&mut Locks, &mut Backlog) -> T) -> T {
+    let (mut locks, mut backlog) = (draft.records.locks(ino), Backlog::of(draft.records, ino));
     let had_queue = !locks.waiting.is_empty();
-    let result = change(&mut locks);
-    locks.serve(draft.records, &mut draft.outcome.served);
+    let result = change(&mut locks, &mut backlog);
+    locks.serve(&mut backlog, &mut draft.outcome.served);
+    backlog.save(draft, locks.shed());
     match (had_queue, !locks.waiting.is_empty()) {
         (false, true) => draft.put(Space::Queue.of(ino), &()),
         (true, false) => draft.delete(Space::Queue.of(ino)),

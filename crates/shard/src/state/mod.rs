@@ -6,6 +6,7 @@
 
 pub mod acl;
 mod attributes;
+mod backlog;
 pub mod change;
 pub mod clones;
 mod content;

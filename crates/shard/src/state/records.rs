@@ -83,6 +83,12 @@ pub enum Space {
     Outstayer = 31,
     /// Inode, directory, cookie: the project that this name is in.
     Link = 32,
+    /// Inode, ticket: a waiter that is not in the file's record of locks.
+    Backlog = 40,
+    /// Inode, first byte, last byte, kind of lock and place, ticket: that waiter's place.
+    BacklogByLock = 41,
+    /// Inode, session, family, owner, ticket: there is such a waiter.
+    BacklogByOwner = 42,
 }
 
 const NUMBERS_MAX: usize = 5;

@@ -1,5 +1,6 @@
 //! The state machine on its own: file contents against a byte array, and rules that need no leader.
 
+mod backlog;
 mod forgetting;
 mod fuzz;
 mod golden;

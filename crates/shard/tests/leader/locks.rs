@@ -31,7 +31,7 @@ async fn try_lock(mount: &Mount, ino: Ino, lock: Lock) -> Result<(), Errno> {
 /// Asks for a lock that has to wait.
 async fn queue(farm: &Farm, mount: &Mount, ino: Ino, lock: Lock) -> (u64, Background<()>) {
     let outcome = mount.submit(ino, request(ino, lock, true)).await;
-    let Ok(Detail::Queued { ticket }) = outcome else { panic!("{outcome:?}") };
+    let Ok(Detail::Queued { ticket, .. }) = outcome else { panic!("{outcome:?}") };
     let mount = mount.clone();
     let granted = async move { drop(mount.ask(ino, Query::AwaitLock { ino, ticket }).await) };
     (ticket, farm.background(granted))

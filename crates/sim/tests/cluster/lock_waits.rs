@@ -4,9 +4,11 @@ use std::time::{Duration, Instant};
 
 use baton_sim::{Mount, name};
 use baton_wire::{
-    Ino, NodeId,
-    fs::{Kind, LockMode},
+    Errno, Ino, NodeId,
+    fs::{Kind, Lock, LockMode},
+    shard::{Ask, Detour, Query, Request},
 };
+use baton_world::Verdict;
 use futures::future::{join, join_all};
 
 use crate::script::*;
@@ -23,7 +25,7 @@ async fn cost_of_queue(s: &Stage, ino: Ino, programs: usize) -> Duration {
     began.elapsed()
 }
 
-/// An open bug. This is about real time, which the world does not count: a few thousand waiters keep
+/// This is about real time, which the world does not count: a few thousand waiters must not keep
 /// a shard's thread so busy that they get `EIO`.
 #[test]
 fn a_turn_costs_about_as_much_in_a_long_queue_as_in_a_short_one() {
@@ -38,7 +40,7 @@ fn a_turn_costs_about_as_much_in_a_long_queue_as_in_a_short_one() {
     });
 }
 
-/// An open bug: a ticket that has been granted is cancelled in vain.
+/// Its ticket may have been granted before it is cancelled.
 #[test]
 fn a_wait_that_failed_in_an_outage_does_not_get_the_lock_afterwards() {
     play(async |s| {
@@ -78,5 +80,38 @@ fn a_wait_that_failed_in_an_outage_does_not_get_the_lock_afterwards() {
         for ino in failed.into_iter().flatten() {
             assert_eq!(lock(&s.c, ino, Duration::ZERO).await.err(), None, "{ino:?} is locked");
         }
+    });
+}
+
+#[test]
+fn a_wait_that_failed_leaves_its_owner_just_what_it_had() {
+    play(async |s| {
+        use LockMode::{Exclusive, Shared};
+        let ino = s.quiet_file("lock", text("")).await;
+        let range = |mode, start, end| Lock { start, end, ..whole_file(1, mode) };
+        let open = async |mount: &Mount| mount.open(ino, true).await.unwrap();
+        let (a, b, c) = (open(&s.a).await, open(&s.b).await, open(&s.c).await);
+        s.a.lock(a, range(Exclusive, 2, 2), SECOND).await.unwrap();
+        s.b.lock(b, range(Exclusive, 0, 0), SECOND).await.unwrap();
+        s.b.lock(b, range(Shared, 1, 1), SECOND).await.unwrap();
+        // The waiter never learns of its turn.
+        s.intercept(Verdict::Drop, |packet| {
+            let ask = match packet.request::<Detour>() {
+                Some(Detour { request: Request::Ask(ask), .. }) => Some(ask),
+                _ => packet.request::<Ask>(),
+            };
+            matches!(ask, Some(Ask { query: Query::AwaitLock { .. }, .. }))
+        });
+        let unlock = async {
+            s.world.sleep(SECOND).await;
+            s.a.close(a).await.unwrap();
+        };
+        let (outcome, ()) = join(s.b.lock(b, range(Exclusive, 0, 2), 10 * MINUTE), unlock).await;
+        assert_eq!(outcome, Err(Errno::IO));
+        s.world.sleep(SECOND).await;
+        let is_free =
+            async |mode, at| s.c.lock(c, range(mode, at, at), Duration::ZERO).await.is_ok();
+        assert!(!is_free(Shared, 0).await && !is_free(Exclusive, 1).await);
+        assert!(is_free(Shared, 1).await && is_free(Exclusive, 2).await);
     });
 }

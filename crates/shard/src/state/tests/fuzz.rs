@@ -85,7 +85,7 @@ fn fuzz_access_control_lists() {
 fn fuzz_shard_records_and_messages() {
     fuzz(&[zeros(), [baton_wire::Level::NEWEST.encode(&()), zeros()].concat()], 5_000, |bytes| {
         values!(bytes => Command, records::Born<Inode>, records::Xattrs, (Name, baton_wire::fs::Entry), Data,
-            change::Receipt, locks::Locks, intents::Intent, sessions::Expiries, sessions::Floors);
+            change::Receipt, locks::Locks, locks::Waiter, intents::Intent, sessions::Expiries, sessions::Floors);
         calls!(bytes => peer::Sight, peer::Propose, peer::Finish, peer::Resolve, peer::Relayed, peer::Offer);
         values!(bytes => peer::Cramped);
     });

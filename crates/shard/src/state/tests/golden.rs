@@ -15,7 +15,7 @@ use crate::{
         extents::Count,
         inode::Inode,
         intents::{Decision, Intent},
-        locks::Locks,
+        locks::{Locks, Waiter},
         past::{Keeping, Version},
         projects::{Recount, Tops},
         records::{Born, Xattrs},
@@ -47,6 +47,7 @@ fn golden_shard_entries_and_records() {
         Tops,
         Recount,
         (Amount, u64),
+        Waiter,
     ]);
 }
 

@@ -64,7 +64,7 @@ proptest! {
         let Some(&holder) = locks.held.first() else { return Ok(()) };
         let unlock = Lock { mode: LockMode::Unlock, ..holder.lock };
         let Some(ticket) = locks.heir(&Claim { lock: unlock, ..holder }) else { return Ok(()) };
-        let heir = *locks.waiter(ticket).unwrap();
+        let heir = locks.waiter(ticket).unwrap().claim;
         for (node, mut event) in after {
             if matches!(event, Event::Request { .. } | Event::Cancel) {
                 if node == heir.session.node.0 {
