@@ -24,11 +24,7 @@ use baton_fuse_proto::{
     abi, convert,
     request::{Node, Request},
 };
-use baton_fuse_sys::{
-    device::Device,
-    inodes,
-    stack::{self, Progress},
-};
+use baton_fuse_sys::{device::Device, inodes, stack};
 use baton_host::{Map, Set, Time};
 use baton_wire::{
     Ino,
@@ -163,7 +159,7 @@ impl Caches {
             // The kernel takes the reply to a change however late that lands.
             if let Some(late) = inode.late()
                 && inode.is_still()
-                && stack::progress(late.thread()) == Progress::MovedOn
+                && stack::is_idle_or_gone(late.thread())
             {
                 inode.landed(late);
             }

@@ -15,7 +15,11 @@ pub mod twins;
 
 use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
-use baton_fuse_sys::{caller, stack};
+use baton_fuse_sys::{
+    caller,
+    look::{self, Unseen},
+    stack::{self, Changer},
+};
 use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
 use bytes::Bytes;
@@ -159,7 +163,8 @@ impl Caches {
                 return Ok(false);
             }
             if held_size.is_none()
-                && (is(&|inode| inode.is_allocating) && has_had_time() || self.allocator_waits(ino))
+                && (is(&|inode| inode.is_allocating) && has_had_time()
+                    || self.allocator_waits(ino).await)
             {
                 tracing::warn!(%ino, "a read fails: the file is being truncated and lengthened at once");
                 return Err(Errno::IO);
@@ -191,10 +196,10 @@ impl Caches {
         Err(size_refused(ino))
     }
 
-    fn allocator_waits(&self, ino: Ino) -> bool {
-        self.with_inode(ino, |it| it.allocator)
-            .flatten()
-            .is_some_and(stack::allocation_waits_for_page)
+    /// False also if we cannot tell, which only makes the caller wait on.
+    async fn allocator_waits(&self, ino: Ino) -> bool {
+        let Some(thread) = self.with_inode(ino, |it| it.allocator).flatten() else { return false };
+        look::at(&self.host, thread, stack::allocation_waits_for_page).await == Ok(true)
     }
 
     /// Knocks until the kernel shows the size that it should have.
@@ -212,7 +217,7 @@ impl Caches {
             let Some(check) = unsure.flatten() else { return true };
             // No size can land for now, and only `shrink` can let go of the page that is in the way.
             let is_allocating = || self.with_inode(ino, |it| it.is_allocating) == Some(true);
-            if writer == Writer::HeldUp && (is_allocating() || self.allocator_waits(ino)) {
+            if writer == Writer::HeldUp && (is_allocating() || self.allocator_waits(ino).await) {
                 break;
             }
             let awaited = self.with_inode(ino, |inode| inode.awaited(size)).flatten();
@@ -288,19 +293,30 @@ impl Caches {
             if self.host.now() - began < STEP_LIMIT / 2 {
                 continue;
             }
-            // The lock may have passed to a call that is waiting for us. But a caller that is waiting
-            // for a CPU has done nothing yet, however long ago it was answered. Nor has one that is
-            // waiting for a page that we are still fetching, or holding.
-            let Some((is_runnable, ticks)) = caller::progress(late.thread()) else { continue };
-            let may_wait_for_held_page = || {
-                self.has_held_read(ino, late.may_drop())
-                    && caller::is_held_up(late.thread()) == Some(true)
-                    || late.is_truncation() && stack::waits_to_clear(late.thread())
+            // The lock may have passed to a call that is waiting for us.
+            let look =
+                |it| Ok((caller::user_time(it)?, stack::changer(it), stack::waits_to_clear(it)));
+            let (ticks, changer, clears) = match look::at(&self.host, late.thread(), look).await {
+                Ok(seen) if !stack::is_idle_or_gone(late.thread()) => seen,
+                Ok(_) | Err(Unseen::Gone) => (0, Ok(Changer::Done), Ok(false)),
+                Err(Unseen::Hidden | Unseen::CannotTell) => continue,
             };
-            if is_runnable || is(&|inode| inode.transfers > 0) || may_wait_for_held_page() {
+            // Only its next call can be behind a held read of pages that this one does not drop. A daemon
+            // that is not root sees no more than that the caller sleeps.
+            let may_be_in_next_call = match changer {
+                Ok(Changer::WaitsForPage) => self.last_held_read(ino).is_some(),
+                Err(Unseen::Hidden) => caller::is_held_up(late.thread()) == Some(true),
+                _ => false,
+            };
+            if !may_be_in_next_call
+                || is(&|inode| inode.transfers > 0)
+                || self.has_held_read(ino, late.may_drop())
+                || late.is_truncation() && clears == Ok(true)
+            {
                 busy_at = self.host.now();
             }
-            if self.host.now() - busy_at > STEP_LIMIT
+            if changer == Ok(Changer::Done)
+                || self.host.now() - busy_at > STEP_LIMIT
                 || ticks >= *first_seen.get_or_insert(ticks) + caller::TICKS_OUTSIDE
             {
                 self.with_inode(ino, |inode| inode.landed(late));

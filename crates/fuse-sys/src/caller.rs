@@ -14,7 +14,10 @@ use baton_fuse_proto::request::{Request, UNKNOWN_THREAD};
 use baton_host::Host;
 use baton_wire::fs::Attr;
 
-use crate::shortage;
+use crate::{
+    look::{Seen, Subject, Unseen},
+    shortage,
+};
 
 /// Room for the deepest stack that the kernel shows.
 const HEAD_LEN: usize = 4096;
@@ -87,22 +90,21 @@ pub fn is_held_up(thread: u32) -> Option<bool> {
     Some(state(thread)? == State::HeldUp)
 }
 
-/// Whether the thread has a CPU or is waiting for one, and how many clock ticks it has spent
-/// outside the kernel. `None` if we cannot see it.
-pub fn progress(thread: u32) -> Option<(bool, u64)> {
+/// How many clock ticks the thread has spent outside the kernel.
+pub fn user_time(thread: Subject) -> Seen<u64> {
     const USER_TIME_FIELD: usize = 11;
-    let status = read(thread, "stat")?;
-    let fields = status.rsplit_once(") ")?.1;
-    Some((fields.starts_with('R'), fields.split(' ').nth(USER_TIME_FIELD)?.parse().ok()?))
+    let ticks =
+        |stat: String| stat.rsplit_once(") ")?.1.split(' ').nth(USER_TIME_FIELD)?.parse().ok();
+    ticks(thread.read("stat")?).ok_or(Unseen::CannotTell)
 }
 
 /// How many calls like `read` and `sendfile` it has returned from. Those of an `io_uring` do not count.
-pub fn finished_reads(thread: u32) -> Option<u64> {
+pub fn finished_reads(thread: Subject) -> Option<u64> {
     io_count(thread, "syscr: ")
 }
 
 /// The same for calls like `write`.
-pub fn finished_writes(thread: u32) -> Option<u64> {
+pub fn finished_writes(thread: Subject) -> Option<u64> {
     io_count(thread, "syscw: ")
 }
 
@@ -114,8 +116,8 @@ pub fn file_size_limit(thread: u32) -> Option<u64> {
     }
 }
 
-fn io_count(thread: u32, label: &str) -> Option<u64> {
-    read(thread, "io")?.lines().find_map(|it| it.strip_prefix(label))?.parse().ok()
+fn io_count(thread: Subject, label: &str) -> Option<u64> {
+    thread.read("io").ok()?.lines().find_map(|it| it.strip_prefix(label))?.parse().ok()
 }
 
 /// By their numbers in `linux/capability.h`.

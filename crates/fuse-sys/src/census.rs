@@ -13,6 +13,7 @@ use rustix::{
 use crate::{
     call::Call,
     caller::{self, State, TICKS_OUTSIDE},
+    look::Subject,
     processes::{self, FileId},
     stack,
 };
@@ -98,8 +99,8 @@ impl Suspect {
             let may_have_pages = is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, file);
             return Ok(if may_have_pages { Sight::Asleep } else { Sight::Cleared });
         }
-        let Some((_, ticks)) = caller::progress(thread) else { return Ok(Sight::Unknown) };
-        let reads = caller::finished_reads(thread);
+        let Ok(ticks) = caller::user_time(Subject(thread)) else { return Ok(Sight::Unknown) };
+        let reads = caller::finished_reads(Subject(thread));
         let (reads_at_first, ticks_at_first) = *self.counts.get_or_insert((reads, ticks));
         let has_returned = reads.zip(reads_at_first).is_some_and(|(now, first)| now != first)
             || ticks >= ticks_at_first + TICKS_OUTSIDE;

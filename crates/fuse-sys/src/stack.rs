@@ -8,7 +8,11 @@ use rustix::{
     process::{Pid, test_kill_process},
 };
 
-use crate::{caller, shortage};
+use crate::{
+    caller,
+    look::{Seen, Subject, Unseen},
+    shortage,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
@@ -132,33 +136,82 @@ pub enum Progress {
     MovedOn,
 }
 
-pub fn progress(thread: u32) -> Progress {
-    match state(thread) {
-        // Our reply made it runnable, and until it has acted on that it can wait only for locks.
-        Some('R' | 'D') => match caller::read(thread, "stack") {
-            Some(stack) if !stack.contains(" fuse_") || waits_for_page(&stack) => Progress::NoSign,
-            _ => Progress::MayBeWaking,
-        },
-        Some(_) if waits_for_listings_buffer(thread) => Progress::MayBeWaking,
-        Some(_) => Progress::MovedOn,
-        None if has_ended(thread) => Progress::MovedOn,
-        None => Progress::MayBeWaking,
+impl Progress {
+    /// A thread that cannot be seen may still have our reply in hand.
+    pub fn at_worst(seen: Seen<Self>) -> Self {
+        seen.unwrap_or_else(|it| if it == Unseen::Gone { Self::MovedOn } else { Self::MayBeWaking })
     }
 }
 
-/// That is an ordinary sleep if a `userfaultfd` is to supply the page. Other sleepers' stacks may be behind an `execve`.
-fn waits_for_listings_buffer(thread: u32) -> bool {
-    caller::read(thread, "wchan").is_some_and(|it| it.contains("userfault"))
-        && caller::read(thread, "stack").is_some_and(|it| it.contains(" fuse_readdir"))
+pub fn progress(thread: Subject) -> Seen<Progress> {
+    Ok(match state_of(thread)? {
+        // Our reply made it runnable, and until it has acted on that it can wait only for locks.
+        'R' | 'D' => match thread.read("stack")? {
+            stack if !stack.contains(" fuse_") || waits_for_page(&stack) => Progress::NoSign,
+            _ => Progress::MayBeWaking,
+        },
+        _ if waits_for_listings_buffer(thread)? => Progress::MayBeWaking,
+        _ => Progress::MovedOn,
+    })
+}
+
+/// That is an ordinary sleep if a `userfaultfd` is to supply the page.
+fn waits_for_listings_buffer(thread: Subject) -> Seen<bool> {
+    match thread.read("stack") {
+        Err(Unseen::Hidden) => Ok(false),
+        stack => stack.map(|it| it.contains("userfault") && it.contains(" fuse_readdir")),
+    }
 }
 
 /// The same for the step that follows a check of a directory's permissions: to find a name there, and ask
 /// about it, or to enter. Neither waits for a lock while it has the name in hand.
-pub fn progress_of_step(thread: u32) -> Progress {
-    match (state(thread), caller::read(thread, "stack")) {
-        (Some('R'), Some(stack)) if is_in_step(&stack) => Progress::MayBeWaking,
-        (Some('R'), _) => Progress::NoSign,
-        _ => Progress::MovedOn,
+pub fn progress_of_step(thread: Subject) -> Seen<Progress> {
+    if state_of(thread)? != 'R' {
+        return Ok(Progress::MovedOn);
+    }
+    match thread.read("stack") {
+        Ok(stack) if is_in_step(&stack) => Ok(Progress::MayBeWaking),
+        Ok(_) | Err(Unseen::Hidden) => Ok(Progress::NoSign),
+        Err(unseen) => Err(unseen),
+    }
+}
+
+/// Where the caller of a write, a truncation or an `fallocate` is, some time after its reply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Changer {
+    /// It sleeps outside such a call, or before the reply to another piece or call.
+    Done,
+    /// In that call or in another.
+    WaitsForPage,
+    /// It needs a CPU, or sleeps for something else, such as memory.
+    MayBeAtWork,
+}
+
+pub fn changer(thread: Subject) -> Seen<Changer> {
+    let (stack, state) = (thread.read("stack")?, state_of(thread)?);
+    // One that has run meanwhile may have shown only a part.
+    let is_sure = state != 'R' && !stack.is_empty() && thread.read("stack")? == stack;
+    Ok(if is_sure { sleeping_changer(&stack) } else { Changer::MayBeAtWork })
+}
+
+fn sleeping_changer(stack: &str) -> Changer {
+    let is_in = |functions: &[&str]| functions.iter().any(|it| stack.contains(it));
+    let changes = [
+        " fuse_file_write_iter",
+        " fuse_direct_write_iter",
+        " fuse_cache_write_iter",
+        " fuse_do_setattr",
+        " fuse_file_fallocate",
+    ];
+    // Most kernels leave the functions of a lock out of a stack.
+    let top = stack.lines().find(|frame| !frame.contains(" rwsem_")).unwrap_or_default();
+    let waits_for_file = top.contains("_write_iter+") || top.contains(" fuse_file_fallocate+");
+    if !is_in(&changes) || waits_for_file || is_in(&[" request_wait_answer", "handle_mm_fault+"]) {
+        Changer::Done
+    } else if sleeps_on_page(stack) {
+        Changer::WaitsForPage
+    } else {
+        Changer::MayBeAtWork
     }
 }
 
@@ -180,47 +233,49 @@ fn is_in_step(stack: &str) -> bool {
 }
 
 /// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.
-pub fn allocation_waits_for_page(thread: u32) -> bool {
-    let is_there =
-        |stack: String| stack.contains(" fuse_file_fallocate+") && sleeps_on_page(&stack);
-    caller::read(thread, "stack").is_some_and(is_there)
+pub fn allocation_waits_for_page(thread: Subject) -> Seen<bool> {
+    thread.read("stack").map(|it| it.contains(" fuse_file_fallocate+") && sleeps_on_page(&it))
 }
 
 /// Whether a thread that has brought the kernel a file's size has cleared what lies beyond that, and is
 /// only left dropping the other pages.
-pub fn is_past_clearing(thread: u32) -> bool {
-    let is_there =
-        |stack: String| stack.contains(" invalidate_inode_pages2") && sleeps_on_page(&stack);
-    caller::read(thread, "stack").is_some_and(is_there)
+pub fn is_past_clearing(thread: Subject) -> Seen<bool> {
+    thread.read("stack").map(|it| it.contains(" invalidate_inode_pages2") && sleeps_on_page(&it))
 }
 
 /// Whether such a thread is asleep until it can have a page that it is to clear.
-pub fn waits_to_clear(thread: u32) -> bool {
-    let is_there =
-        |stack: String| stack.contains(" truncate_inode_pages") && sleeps_on_page(&stack);
-    caller::read(thread, "stack").is_some_and(is_there) && state(thread) == Some('D')
+pub fn waits_to_clear(thread: Subject) -> Seen<bool> {
+    let stack = thread.read("stack")?;
+    Ok(stack.contains(" truncate_inode_pages")
+        && sleeps_on_page(&stack)
+        && state_of(thread)? == 'D')
 }
 
 /// Whether the thread sleeps in the last step of a write past the page cache, which drops the written pages
 /// after the size has been raised. The drops that come before that are made by other functions.
-pub fn waits_at_end_of_write(thread: u32) -> bool {
-    let Some(stack) = caller::read(thread, "stack") else { return false };
+pub fn waits_at_end_of_write(thread: Subject) -> Seen<bool> {
+    let stack = thread.read("stack")?;
     let mut frames = stack.lines().skip_while(|it| !it.contains(" invalidate_inode_pages2_range+"));
     let writes = [" fuse_direct_write_iter+", " fuse_file_write_iter+"];
-    frames.nth(1).is_some_and(|frame| writes.iter().any(|function| frame.contains(function)))
-        && caller::read(thread, "stack").as_ref() == Some(&stack)
+    Ok(frames.nth(1).is_some_and(|frame| writes.iter().any(|function| frame.contains(function)))
+        && thread.read("stack")? == stack)
 }
 
 pub fn is_yielding(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(|stack| stack.contains("sched_yield"))
 }
 
-pub fn is_renaming(thread: u32) -> bool {
-    caller::read(thread, "stack").is_some_and(|stack| Stack(stack).is_in_rename())
+pub fn is_renaming(thread: Subject) -> Seen<bool> {
+    Ok(Stack(thread.read("stack")?).is_in_rename())
 }
 
-pub fn is_setting_attributes(thread: u32) -> bool {
-    caller::read(thread, "stack").is_some_and(|stack| stack.contains(" fuse_do_setattr+"))
+pub fn is_setting_attributes(thread: Subject) -> Seen<bool> {
+    match thread.read("stack")? {
+        stack if stack.contains(" fuse_do_setattr+") => Ok(true),
+        // One that is on a CPU shows nothing, or a part.
+        stack if stack.is_empty() || thread.read("stack")? != stack => Err(Unseen::CannotTell),
+        _ => Ok(false),
+    }
 }
 
 /// Before Linux 6.16 FUSE has a wait of its own for a write-back.
@@ -241,6 +296,11 @@ fn waits_for_page(stack: &str) -> bool {
     stack.contains(" filemap_read+") || stack.contains(" fuse_perform_write+")
 }
 
+/// If so, the caller of a change has acted on its reply: that woke it, and it waits only for locks until then.
+pub fn is_idle_or_gone(thread: u32) -> bool {
+    state(thread).map_or_else(|| has_ended(thread), |state| !matches!(state, 'R' | 'D'))
+}
+
 pub fn has_ended(thread: u32) -> bool {
     Pid::from_raw(thread as i32).is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
 }
@@ -250,6 +310,24 @@ pub(crate) fn state(thread: u32) -> Option<char> {
     state_in(&caller::read(thread, "status")?)
 }
 
+fn state_of(thread: Subject) -> Seen<char> {
+    state_in(&thread.read("status")?).ok_or(Unseen::CannotTell)
+}
+
 fn state_in(status: &str) -> Option<char> {
     status.split_once("\nState:\t")?.1.chars().next()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_writer_that_sleeps_for_memory_has_not_finished() {
+        let changer =
+            |inner| sleeping_changer(&format!("[<0>] {inner}+0x1\n[<0>] fuse_file_write_iter+0x1"));
+        assert!(changer("reclaim_throttle") == Changer::MayBeAtWork);
+        assert!(changer("folio_wait_bit_common") == Changer::WaitsForPage);
+        assert!(changer("request_wait_answer") == Changer::Done);
+    }
 }

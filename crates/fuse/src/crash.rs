@@ -17,6 +17,7 @@ use baton_fuse_coherence::{
 use baton_fuse_proto::request;
 use baton_fuse_sys::{
     device::Device,
+    look,
     stack::{self, Progress},
 };
 use baton_host::{Map, Set, Time};
@@ -77,7 +78,10 @@ pub fn salvage(
     // No counter has risen faster than once a nanosecond.
     let unused_number = now.0;
     let late_caller = |entry: &Entry| match *entry {
-        Entry::InHand { thread, dir } if stack::progress(thread) == Progress::MayBeWaking => {
+        Entry::InHand { thread, dir }
+            if Progress::at_worst(look::at_blocking(thread, stack::progress))
+                == Progress::MayBeWaking =>
+        {
             Some((thread, dir))
         }
         _ => None,

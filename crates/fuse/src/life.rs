@@ -18,7 +18,7 @@ use baton_fuse_coherence::{
     },
 };
 use baton_fuse_sys::{
-    connection::Connection, gate::Gate, init::Features, mount, restrictions::Restrictions,
+    connection::Connection, gate::Gate, init::Features, mount, restrictions::Restrictions, symbols,
 };
 use baton_host::{Either, Host, race};
 use baton_wire::{Errno, Ino, Level, fs::SetAttr, timing::PATIENCE};
@@ -122,7 +122,7 @@ pub async fn serve(
     let has_gate = inherited.as_ref().is_some_and(|it| it.kept.get(kept::GATE).is_some());
     let gate = if has_gate { None } else { new_gate(options.is_trial)? };
     if !options.is_trial && inherited.is_none() {
-        vet_witness()?;
+        vet_kernel()?;
     }
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
@@ -156,7 +156,11 @@ async fn show_snapshots(
 /// Fails if [`serve`] would refuse to mount, or to take over the mount that is there. It changes nothing.
 pub fn vet_mount(options: &Options) -> io::Result<()> {
     supervisor::vet_inheritance(&options.supervisor, &options.mountpoint)?;
-    if options.is_trial { Ok(()) } else { new_gate(false).and_then(|_| vet_witness()) }
+    if options.is_trial { Ok(()) } else { new_gate(false).and_then(|_| vet_kernel()) }
+}
+
+fn vet_kernel() -> io::Result<()> {
+    vet_witness().and_then(|()| symbols::vet())
 }
 
 fn new_gate(is_trial: bool) -> io::Result<Option<Gate>> {

@@ -182,3 +182,23 @@ fn a_starved_thread_does_not_hold_up_others_in_its_directory() {
         assert!(waited < TARGET, "{waited:?}");
     }
 }
+
+/// On some kernels a look at a thread waits for its `execve`, and that for the mount. A pipe stands in for that wait.
+#[test]
+fn a_look_at_a_former_caller_that_does_not_return_holds_up_no_call() {
+    Cluster::up().sh(r#"mkfifo stuck
+        for round in 1 2 3; do
+            mkdir mnt/1/$round; echo text >mnt/1/$round/f
+            python3 -c 'import ctypes, os, sys, time
+mount, stack = ctypes.CDLL(None).mount, b"/proc/%d/task/%d/stack" % ((os.getpid(),) * 2)
+os.stat(sys.argv[1])
+assert mount(b"stuck", stack, None, 4096, None) == 0
+end = time.time() + 2.5
+while time.time() < end: pass' mnt/0/$round
+            cat mnt/0/$round/f >seen$round &
+            timeout 20 sh -c "until test -s seen$round; do sleep .1; done" || touch hung
+            : <>stuck
+            wait
+            test ! -e hung
+        done"#);
+}

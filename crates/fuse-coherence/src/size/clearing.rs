@@ -11,7 +11,8 @@
 use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_fuse_sys::{
-    caller::{self, State},
+    caller,
+    look::{self, Subject, Unseen},
     stack,
 };
 use baton_wire::{Errno, Ino, timing::PATIENCE};
@@ -68,7 +69,7 @@ impl Caches {
     fn clearing_knockers(&self, ino: Ino) -> Vec<u32> {
         let mut knockers = self.door.knockers(ino);
         // They go on to wait for dirty pages, which a truncation may be holding back.
-        knockers.retain(|thread| !stack::is_past_clearing(*thread));
+        knockers.retain(|thread| stack::is_past_clearing(Subject::ours(*thread)) != Ok(true));
         if knockers.is_empty() {
             self.with_inode(ino, Inode::knocks_have_cleared);
             self.progress.notify();
@@ -86,9 +87,8 @@ impl Caches {
     pub async fn let_knocks_pass(&self, ino: Ino, pages: &Range<u64>) -> Result<(), Errno> {
         let (_held, give_up) = (self.hold_read(ino, pages.clone()), self.host.now() + PATIENCE);
         while self.is_in_way_of_knock(ino, pages) {
-            if self.clearing_knockers(ino).into_iter().any(stack::waits_to_clear)
-                || self.host.now() > give_up
-            {
+            let waits = |thread| stack::waits_to_clear(Subject::ours(thread)) == Ok(true);
+            if self.clearing_knockers(ino).into_iter().any(waits) || self.host.now() > give_up {
                 return Err(in_the_way(ino));
             }
             self.transfer(ino, self.host.sleep(KNOCK_PATIENCE)).await;
@@ -98,29 +98,33 @@ impl Caches {
 
     /// Fails a read with bytes beyond the size that a truncation's caller is setting. The file can have those only if
     /// the write token has been taken from that truncation, or a reload has given it up.
-    pub fn check_truncator(&self, ino: Ino) -> Result<(), Errno> {
-        let late = self.with_inode(ino, |it| it.late().filter(|_| it.is_late_short())).flatten();
-        match late {
-            Some(late) if late.is_truncation() && stack::is_setting_attributes(late.thread()) => {
-                Err(in_the_way(ino))
+    pub async fn check_truncator(&self, ino: Ino) -> Result<(), Errno> {
+        let truncator =
+            |it: &mut Inode| it.late().filter(|late| late.is_truncation() && it.is_late_short());
+        let give_up = self.host.now() + STEP_LIMIT;
+        while let Some(late) = self.with_inode(ino, truncator).flatten() {
+            match look::at(&self.host, late.thread(), stack::is_setting_attributes).await {
+                Ok(false) | Err(Unseen::Gone) => break,
+                Err(_) if self.host.now() < give_up => self.host.sleep(KNOCK_PATIENCE).await,
+                Ok(true) | Err(_) => return Err(in_the_way(ino)),
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     /// Call it before the end of an `open` that can read, once its handle is counted. A truncation that was
     /// answered while there was no such handle has no write token.
-    pub async fn outwait_unheld_truncation(self: &Rc<Self>, ino: Ino) {
+    pub async fn outwait_unheld_truncation(self: &Rc<Self>, ino: Ino) -> Result<(), Errno> {
         let is_unheld = |it: &mut Inode| it.late().filter(|late| late.is_unheld());
-        // Its caller has been woken, and cannot be idle again before it has finished.
         if let Some(late) = self.with_inode(ino, is_unheld).flatten() {
-            if caller::state(late.thread()) == Some(State::Idle) || stack::has_ended(late.thread())
-            {
+            if stack::is_idle_or_gone(late.thread()) {
                 self.with_inode(ino, |inode| inode.landed(late));
-            } else {
-                Box::pin(self.outwait(ino, late)).await;
+            } else if !Box::pin(self.outwait(ino, late)).await {
+                tracing::warn!(%ino, thread = late.thread(), "EIO: that thread has yet to finish truncating the file");
+                return Err(Errno::IO);
             }
         }
+        Ok(())
     }
 }
 

@@ -14,7 +14,13 @@
 use std::{collections::VecDeque, ops::Range, rc::Rc};
 
 use baton_client::Hold;
-use baton_fuse_sys::{aside::set_policy, caller, census::Suspect, stack};
+use baton_fuse_sys::{
+    aside::set_policy,
+    caller,
+    census::Suspect,
+    look::{self, Subject, Unseen},
+    stack,
+};
 use baton_wire::{Errno, Ino};
 
 use super::readers::Sleepers;
@@ -125,8 +131,10 @@ impl Caches {
         self.with_inode(ino, |inode| {
             inode.wrote(bytes, thread, now);
             if shield.as_ref().map_or(inode.is_paged, |shield| shield.overshoots) {
-                inode.overshoots.counted =
-                    inode.late().zip(caller::finished_writes(thread)).map(Box::new);
+                inode.overshoots.counted = inode
+                    .late()
+                    .zip(caller::finished_writes(Subject::waiting(thread)))
+                    .map(Box::new);
             }
         });
         if let Some(shield) = shield {
@@ -151,12 +159,11 @@ impl Caches {
         let counted = self.with_overshoots(ino, |it| it.counted.as_deref().copied()).flatten();
         let before = counted.filter(|(writer, _)| *writer == late).map(|(_, writes)| writes);
         let has_size = self.door.peek(ino).await.is_some_and(|it| it.size >= late.drops().end);
-        let look = self.survey_threads.run(move |_| {
-            has_size && stack::waits_at_end_of_write(late.thread())
-                || before.is_some() && caller::finished_writes(late.thread()) > before
+        let look = look::at(&self.host, late.thread(), move |writer| {
+            Ok(before.is_some() && caller::finished_writes(writer) > before
+                || has_size && stack::waits_at_end_of_write(writer)?)
         });
-        // The look may be behind the thread's `execve`, and that be waiting for us.
-        matches!(self.host.timeout(STEP_LIMIT, look).await, Ok(Some(true)))
+        matches!(look.await, Ok(true) | Err(Unseen::Gone))
     }
 
     /// Fails a read so that whoever waits for its pages can go on, and drops them at once.

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 use baton_fuse_proto::request::{Node, Request, UNKNOWN_THREAD};
 use baton_fuse_sys::{
     caller::{self, State},
-    census,
+    census, look,
     stack::{self, Progress},
 };
 use baton_host::{Map, Set, Time};
@@ -19,6 +19,7 @@ use baton_wire::{
     fs::Name,
     timing::{PUSH_LIMIT, WINDOW},
 };
+use futures::future::join_all;
 
 use crate::{
     Caches, WAKE_MARGIN,
@@ -52,6 +53,8 @@ struct Reply {
     allowed_from: Time,
     /// Since when every look has found its thread running, with no sign of it.
     unseen_since: Option<Time>,
+    /// The last look found it asleep, with the reply still in hand.
+    is_stuck: bool,
 }
 
 /// Names a reply: its thread and a serial number.
@@ -74,7 +77,10 @@ impl InHand {
     pub fn give(&mut self, thread: u32, gifts: Gifts, now: Time) {
         self.issued += 1;
         let ticket = Ticket(thread, self.issued);
-        self.replies.insert(thread, Reply { ticket, gifts, allowed_from: now, unseen_since: None });
+        self.replies.insert(
+            thread,
+            Reply { ticket, gifts, allowed_from: now, unseen_since: None, is_stuck: false },
+        );
     }
 
     /// A reply in hand starts the lifetime of whatever its name has been renamed to.
@@ -179,11 +185,7 @@ impl Caches {
 
     /// Whether a thread with a reply about names in hand needs more than a processor to act on it.
     pub(crate) fn has_stuck_caller(&self) -> bool {
-        self.in_hand.borrow().replies.iter().any(|(thread, reply)| {
-            reply.gifts.step.is_none()
-                && caller::state(*thread) != Some(State::Runnable)
-                && stack::progress(*thread) == Progress::MayBeWaking
-        })
+        self.in_hand.borrow().replies.values().any(|it| it.gifts.step.is_none() && it.is_stuck)
     }
 
     /// A caller that we cannot follow is changing a name. It has the directory locked until it has finished.
@@ -243,13 +245,14 @@ impl Caches {
     }
 
     /// Looks at the threads that have made no request for a while.
-    pub(crate) fn look_at_quiet_callers(&self) {
+    pub(crate) fn look_at_quiet_callers(self: &Rc<Self>) {
         let (in_hand, now) = (self.in_hand.borrow(), self.host.now());
         let quiet = in_hand.replies.values().filter(|reply| reply.allowed_from + WAKE_MARGIN < now);
         let tickets: Vec<_> = quiet.map(|reply| reply.ticket).collect();
         drop(in_hand);
         for ticket in tickets {
-            self.is_in_hand(ticket);
+            let caches = self.clone();
+            self.host.spawn(async move { _ = caches.is_in_hand(ticket).await });
         }
         self.allow_for_late_callers();
     }
@@ -258,7 +261,8 @@ impl Caches {
     pub(crate) async fn landed(&self, mut tickets: Vec<Ticket>) {
         let mut pause = LOOK_FIRST;
         loop {
-            tickets.retain(|ticket| self.is_in_hand(*ticket));
+            let look = async |ticket| self.is_in_hand(ticket).await.then_some(ticket);
+            tickets = join_all(tickets.into_iter().map(look)).await.into_iter().flatten().collect();
             if tickets.is_empty() {
                 return;
             }
@@ -315,22 +319,27 @@ impl Caches {
     }
 
     /// Looks at the reply's thread, unless it has been heard from.
-    fn is_in_hand(&self, ticket @ Ticket(thread, _): Ticket) -> bool {
+    async fn is_in_hand(&self, ticket @ Ticket(thread, _): Ticket) -> bool {
+        let step = |it: &Reply| (it.ticket == ticket).then_some(it.gifts.step);
+        let Some(step) = self.in_hand.borrow().replies.get(&thread).and_then(step) else {
+            return false;
+        };
+        let look = if step.is_some() { stack::progress_of_step } else { stack::progress };
+        let began = self.host.now();
+        let progress = Progress::at_worst(look::at(&self.host, thread, look).await);
         let mut in_hand = self.in_hand.borrow_mut();
         let Some(reply) = in_hand.replies.get_mut(&thread).filter(|it| it.ticket == ticket) else {
             return false;
         };
-        let progress = match reply.gifts.step {
-            Some(_) => stack::progress_of_step(thread),
-            None => stack::progress(thread),
-        };
+        reply.is_stuck =
+            progress == Progress::MayBeWaking && caller::state(thread) != Some(State::Runnable);
         // A thread on a processor shows nothing. It may have been put there just now, but acting on
         // a reply takes it microseconds, and if it is put off again in the midst, that shows.
         let now = self.host.now();
         reply.unseen_since =
             (progress == Progress::NoSign).then(|| reply.unseen_since.unwrap_or(now));
         let is_in_hand = progress != Progress::MovedOn
-            && reply.unseen_since.is_none_or(|since| now - since < LOOK_FIRST);
+            && reply.unseen_since.is_none_or(|since| began < since + LOOK_FIRST);
         drop(in_hand);
         if !is_in_hand {
             self.has_landed(thread);

@@ -82,8 +82,11 @@ impl Filesystem {
             return Err(error);
         }
         let opened = self.adopt(request, &attr, handle, flags);
-        if flags.reads() {
-            self.caches.outwait_unheld_truncation(ino).await;
+        if flags.reads()
+            && let Err(error) = self.caches.outwait_unheld_truncation(ino).await
+        {
+            self.close(ino, opened.handle).await;
+            return Err(error);
         }
         // Nothing stands between a mapping and the pages or the size, so both must be right before
         // the open ends. The reply to `CREATE` has a size that the kernel cannot discard.

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use baton_client::{Handle, Piece};
 use baton_fuse_coherence::{Caches, STEP_LIMIT};
 use baton_fuse_proto::{abi::IoIn, request::Request};
-use baton_fuse_sys::{buffer, call::Call, caller, init::MAX_WRITE, pool::Pool};
+use baton_fuse_sys::{buffer, call::Call, caller, init::MAX_WRITE, look::Subject, pool::Pool};
 use baton_host::{Gate, Map, Permit, Task};
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
@@ -91,7 +91,11 @@ impl Filesystem {
         let _memory = self.host().timeout(STEP_LIMIT, memory.enter(total)).await.ok()?;
         let rest = first.len() as u64..total;
         let pieces = fetchers.run(move |_| buffer::fetch(thread, source, rest)).await??;
-        Some(Rest { call: (call, caller::finished_writes(thread)), pieces, _memory })
+        Some(Rest {
+            call: (call, caller::finished_writes(Subject::waiting(thread))),
+            pieces,
+            _memory,
+        })
     }
 
     /// Gives the offset that the record got, or `None` if the file does not end where it must.
@@ -140,7 +144,9 @@ impl Filesystem {
         let record = self.long_appends.unconfirmed.borrow().get(&ino).map(record);
         let Some(((call, writes), last, failure)) = record else { return Ok(None) };
         let is_another = Call::of(self.host(), thread).await.is_some_and(|it| it != call)
-            || writes.zip(caller::finished_writes(thread)).is_some_and(|(old, new)| old != new);
+            || writes
+                .zip(caller::finished_writes(Subject::waiting(thread)))
+                .is_some_and(|(old, new)| old != new);
         let has_sequel = !is_another && (end < last || end == last && failure.is_some());
         if !has_sequel {
             self.forget_record(ino);

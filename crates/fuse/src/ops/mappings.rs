@@ -165,7 +165,7 @@ impl Filesystem {
             } else if is(&Inode::may_be_set_back) {
                 // Whoever has lowered the size may be waiting for these pages, and will drop them.
                 if !self.caches.await_set_back(ino).await {
-                    self.caches.check_truncator(ino)?;
+                    self.caches.check_truncator(ino).await?;
                     break;
                 }
             } else if !self.caches.raise_size(ino).await {

@@ -10,7 +10,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_fuse_proto::request::{Node, Request, UNKNOWN_THREAD};
-use baton_fuse_sys::stack;
+use baton_fuse_sys::{look, stack};
 use baton_host::Map;
 use baton_wire::{
     Ino,
@@ -180,7 +180,8 @@ impl Filesystem {
             let (end, mut misses) = (host.now() + CLAIM_LIMIT, 0);
             while turns.has_claim(thread, rank) && misses < 3 && host.now() < end {
                 host.sleep(WATCH_EVERY).await;
-                misses = if stack::is_renaming(thread) { 0 } else { misses + 1 };
+                let seen = look::at(&host, thread, stack::is_renaming).await;
+                misses = if seen == Ok(true) { 0 } else { misses + 1 };
             }
             if turns.has_claim(thread, rank) {
                 turns.end(thread);
