@@ -5,7 +5,7 @@ size 0, and once node 1 was killed the file was empty for good. A supervisor tha
 
 **Cause.** `fsync` drained only its own mount's buffer. `open` and `read` recall another node's write token, but it did not.
 
-**Fix.** After its own writes, `fsync` recalls the write token as a read does (`Client::save_others`). It asks nobody if its mount has the file's token, or its write token and a session that cannot have expired.
+**Fix.** After its own writes, `fsync` recalls the write token as a read does (`Client::save_others`). It asks nobody if its mount has the file's token, or has just committed under its write token.
 Then it waits until every kernel, its own included, shows the version that it has learnt, since the writer may never settle that. A mount counts the versions that its own changes have made, so those cost its kernel no pages.
 `close`, `fallocate` and synchronous writes still answer only for their own node.
 
@@ -14,7 +14,7 @@ The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a 
 **Cost.**
 - Without a token, `fsync` is one more request, and up to two more and a refresh of its own kernel if another node has written. That is the case for each `fsync` of a shared manifest.
 - It takes the write token from another node, which then writes through for a while. It waits about 10 s for a dead holder.
-- On a node that is cut off it waits and gives `EIO`, even with nothing of its own to save, unless that node has both the write token and a lock on the whole file. Writers that honour the lock buffer nothing.
+- On a node that is cut off it waits and gives `EIO`, even with nothing of its own to save.
 
 **Tests.** `syncs`, in the simulator's `cluster` suite. In the `calls` suite, `an_fsync_saves_another_nodes_writes_and_has_mappings_show_them` and `dead_writers::an_fsync_of_a_dead_writers_file_leaves_the_directory_free`.
 
@@ -35,15 +35,37 @@ The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a 
 - An `fallocate` that lengthens a file with no write token still passes for another node's change, and costs one purge. That is one more trigger of [K4](bug-k4-read-into-a-mapping.md), and has an expected failure. The mount cannot tell it
   from a call that changed nothing beside another's write. The shard could say, but it keeps its answers in a replicated table, where replicas that replay an older log would then differ. That was not tried.
 
-**Still open.** If the writer's node dies or loses its token first, its buffered writes are lost, and `fsync` on another node still succeeds. `an_fsync_fails_if_another_nodes_writes_have_died_with_it` shows it, and is expected to fail.
-The writer's own descriptor fails, if it lives. We have written no fix, for these reasons:
-- Nobody can tell whether a dead holder had anything buffered, since a token is kept after its writes have been saved. So `fsync` would have to fail after the death of any holder.
-- A healthy node that appends to a shared manifest and syncs would then get `EIO` for a record that is saved, and would append it again. The fault trials do just that, and count any error on a healthy node as a breach of promise 5.
-  Sparing a descriptor that has writes of its own would leave out the job whose ranks each write a stripe.
-- The shard forgets how a token ended once it grants the next. Telling each descriptor once, as Linux does, takes a count in the inode's record and in its view, and so a new disk format and wire version.
-- Committing every write leaves nothing to lose, and [failed for L1](bug-l1-syncfs-saves-nothing.md).
+## Tokens that had ended, and stores (L5+b)
 
-Locks are advisory, so a cut-off node that has the token and a lock on the whole file still misses the writes of a node that ignores the lock. `syncs::a_write_token_that_has_passed_on_vouches_for_nothing_under_an_ignored_lock` is expected to fail.
-The fault trials' sentry calls `fsync` in just that state, and takes any error for a lost lease, so an `fsync` that gave up waiting for the council would be a false alarm.
+Found by reading, and listed by an outside auditor (a model). `fsync` gave 0 and fetched nothing in three more cases.
 
-A holder whose token has been seized, because the leader could not reach it for 12 s, likewise asks nobody until it hears of that. Nor does `fsync` fetch stores into a mapping on another node.
+| Case | Fix | Test |
+|---|---|---|
+| Its node was cut off, with the token and a lock on the whole file, which the other writer ignored | That shortcut is gone. | `syncs::*_under_an_ignored_lock` |
+| Its token had been seized, and it had not heard | A write token counts only if a commit that began during the call has succeeded under it. | `syncs::*_seized_unheard_*` |
+| The writes were stores into another node's mapping | From level 8 the leader has the owner write them back and commit them (`SaveStores`). | `fsyncs::an_fsync_saves_stores_into_another_nodes_mapping` |
+
+The shortcut had stayed for the fault trials' sentry, which polled with `fsync` and took any error for a lost lease. It needs only a call that asks nobody and fails on a dead descriptor, so it now closes a duplicate.
+A yield would have fetched the stores with no new message. But it drops the pages, and so [loses direct I/O](bug-k4-waiting-for-pins-before-a-yield.md).
+
+**Cost,** by counting requests. An `fsync` with nothing to commit and no read token takes one more. One of a file that another node has mapped for storing takes two more and that node's write-back, and waits out its lease if it is dead.
+The owner's daemon opens the file for that, which `inotify` shows and which breaks a write lease there.
+
+## Writes that died with their node (L5+a)
+
+This had been declared permanent, because nobody can tell whether a dead holder had anything buffered. That is a reason to give an error.
+From level 8 an inode counts its *forfeits*: each write token or ownership of pages that ended with its session, was seized, or was returned after its writes had been refused. `fsync` fails once on each handle that was open when the count rose
+for another node (`client/src/forfeits.rs`). The tests are `fsyncs::an_fsync_fails_*` in `calls`, and `syncs::writes_that_*` in the simulator. All failed before.
+
+| Option | Outcome |
+|---|---|
+| Tell later descriptors too, as for a loss on the same node | SQLite syncs a dead writer's journal before it rolls back, so a healthy node's transaction would fail. Not built. |
+| Commit each write while another node has the file open | The leader knows only who *may* have it open, so an `ls -l` or a `tail -f` would make small writes 35 times slower. Not built. |
+
+**Cost.** A few bytes in each inode and view. The error also comes if the dead node had saved everything, and still had the file open.
+
+## What is left
+
+A node that has itself written to the file is not told. Its appender would otherwise get `EIO` for a record that is saved, and add it again, and promise 5 allows a healthy node no such error.
+So a job whose ranks each write a stripe must have each rank sync. `syncs::an_fsync_of_one_stripe_fails_if_another_has_died_with_its_node` is expected to fail.
+A reload keeps what is owed, but a crash of the daemon forgets the forfeits from before it.

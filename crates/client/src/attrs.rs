@@ -95,6 +95,7 @@ impl Client {
             if let Some(file) = self.file_if_open(view.attr.ino) {
                 file.note_view(view, answer.stamp);
                 file.note_seen(view.attr);
+                view.forfeits.inspect(|it| file.note_forfeits(*it, self.0.host.node()));
                 file.write_floor.update(|floor| floor.max(view.write_floor));
                 let buffer = file.buffer.borrow().as_ref().map(|buffer| buffer.token.number);
                 if buffer.is_some_and(|token| token < view.write_floor) {

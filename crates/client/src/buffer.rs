@@ -154,6 +154,10 @@ impl Buffer {
         Some(batch)
     }
 
+    pub(crate) fn has_open_batch(&self) -> bool {
+        self.open.is_some()
+    }
+
     /// How many batches have been sealed, which is also the number of the open one.
     pub(crate) fn sealed_count(&self) -> u64 {
         self.committed + self.sealed.len() as u64

@@ -71,6 +71,7 @@ pub(crate) struct Inode {
     pub(crate) xattrs: Option<Xattrs>,
     /// Another mount owns the file's pages.
     pub(crate) is_mapped: bool,
+    pub(crate) forfeits: Option<u32>,
     pub(crate) entries: Option<Entries>,
     /// A program has used that listing.
     pub(crate) is_walked: Cell<bool>,
@@ -433,6 +434,7 @@ impl Landing<'_> {
             layouts,
             xattrs,
             is_mapped,
+            forfeits: view.forfeits.map(|it| it.count),
             entries,
             is_walked: Cell::new(false),
             listed_in,

@@ -67,6 +67,10 @@ impl File {
         self.is_yielding() && self.claims.get().written_back >= FEW_WRITE_BACKS
     }
 
+    pub(crate) fn written_back(&self) -> u64 {
+        self.claims.get().written_back
+    }
+
     pub(crate) fn is_yielding(&self) -> bool {
         self.claims.get().is_yielding
     }
@@ -292,7 +296,7 @@ impl Client {
         };
         match self.0.host.timeout(ANSWER_WITHIN, yielded).await {
             Ok(()) => done(),
-            Err(_) => Progress::Working(file.claims.get().written_back),
+            Err(_) => Progress::Working(file.written_back()),
         }
     }
 

@@ -11,7 +11,7 @@ use baton_wire::{
     room,
     shard::{Answer, Change},
     times::Written,
-    token::{Token, WriteToken},
+    token::{Forfeits, Token, WriteToken},
 };
 use bytes::Bytes;
 use futures::FutureExt;
@@ -111,9 +111,7 @@ impl Client {
         let file = &open.file;
         let is_due = self.is_only_writer(handle)
             && file.buffer.borrow().as_ref().is_some_and(|buffer| {
-                buffer.is_from_birth
-                    && buffer.holds == 0
-                    && buffer.batch_count() > buffer.sealed_count()
+                buffer.is_from_birth && buffer.holds == 0 && buffer.has_open_batch()
             });
         if is_due {
             // It is no shared log, to which the first few appends are written through.
@@ -333,16 +331,18 @@ impl Client {
             if file.has_unsaved_writes() {
                 self.0.files.borrow().spare_all_but(file, Open::may_have_unsaved_writes);
             }
-            self.0.files.borrow_mut().lose_buffer(file, cause);
+            let had_writes = self.0.files.borrow_mut().lose_buffer(file, cause);
             self.0.kernel.doubt_size(file.ino);
             self.0.kernel.dropped_writes(file.ino);
             self.0.host.spawn(self.0.kernel.forget(vec![Token::Inode(file.ino)]));
-            self.release_token(session, token).await;
+            let has_lost = had_writes && self.0.host.level().get() >= Forfeits::LEVEL;
+            self.insist(session, file.ino, Change::Release { tokens: vec![token], has_lost }).await;
         }
     }
 
     pub(crate) async fn release_token(&self, session: SessionId, token: WriteToken) {
-        self.insist(session, token.ino, Change::Release { tokens: vec![token] }).await;
+        let release = Change::Release { tokens: vec![token], has_lost: false };
+        self.insist(session, token.ino, release).await;
     }
 
     /// Submits a change that is safe to repeat, until it has an outcome or the session ends.

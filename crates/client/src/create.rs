@@ -4,6 +4,7 @@ use baton_wire::{
     Ino,
     fs::{Attr, Name, NewInode},
     shard::Change,
+    token::Forfeits,
 };
 
 use crate::{Access, Client, Handle, Result, dating::Dater, names::made, watch::Unknown};
@@ -74,6 +75,7 @@ impl Client {
         let answer = self.change_name(session, dir, name, change).await?;
         let (attr, token) = made(&answer)?;
         let file = self.file(attr.ino);
+        file.note_forfeits(Forfeits::default(), session.node);
         if let Some(token) = token {
             file.start_buffering(session, token, &attr, Dater::new(&self.0.host, &answer, &attr));
             self.hear_allowance(&file, &answer);

@@ -8,7 +8,7 @@ use std::{
 
 use baton_host::{Gate, Map, Set, Signal, Time};
 use baton_wire::{
-    Errno, Ino, Level, SessionId,
+    Errno, Ino, SessionId,
     fs::{Attr, Strip},
     shard::{Answer, Detail, Query},
     timing::KEEP_ALIVE_EVERY,
@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Client, Hold, OpenHandle, Result, buffer::Buffer, closing::Closing, dating::Dater,
-    handoff::LockCalls, locks::HeldLocks, losses::Losses, read_ahead::ReadAhead, request::view_of,
-    watch::Freshness,
+    forfeits::SeenForfeits, handoff::LockCalls, locks::HeldLocks, losses::Losses,
+    read_ahead::ReadAhead, sync::StoreSaves, watch::Freshness,
 };
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
@@ -98,6 +98,8 @@ pub(crate) struct File {
     pub(crate) writers: Cell<usize>,
     /// How often buffered data has been lost, and why it last was.
     pub(crate) losses: Cell<(u64, Errno)>,
+    pub(crate) forfeits: Cell<SeenForfeits>,
+    pub(crate) store_saves: Cell<StoreSaves>,
     /// Rises whenever some of the buffer has been stored or committed, or has moved up in line.
     pub(crate) progress: Cell<u64>,
     /// Notified when the buffer changes, when a closed handle has dropped its locks, and when a lock call ends.
@@ -112,6 +114,8 @@ pub(crate) struct Open {
     pub(crate) losses_before: Cell<u64>,
     /// So many of the file's losses had none of its writes.
     pub(crate) losses_spared: Cell<u64>,
+    /// As `losses_before`, for those of other nodes.
+    pub(crate) forfeits_before: Cell<u32>,
     /// The write token of its last buffered write, and how many batches that had by then.
     pub(crate) last_batch: Cell<Option<(WriteToken, u64)>>,
     pub(crate) fenced: Cell<bool>,
@@ -213,6 +217,7 @@ impl Files {
             Default::default();
         let losses_before = Cell::new(file.losses.get().0);
         let open = Open {
+            forfeits_before: Cell::new(file.forfeits.get().rises),
             file,
             access,
             losses_before,
@@ -244,6 +249,11 @@ impl Files {
         self.handles
             .iter()
             .filter_map(|(handle, it)| Some((*handle, it.file.ino, it.unseen_loss()?)))
+    }
+
+    pub(crate) fn forfeits(&self) -> impl Iterator<Item = (Handle, SeenForfeits, u32)> {
+        let handles = self.handles.iter();
+        handles.map(|(handle, it)| (*handle, it.file.forfeits.get(), it.forfeits_before.get()))
     }
 
     /// The writers that are to be told of a loss, and then go on.
@@ -343,6 +353,8 @@ impl Client {
             lock_calls: RefCell::default(),
             writers: Cell::default(),
             losses: Cell::new((0, Errno::IO)),
+            forfeits: Cell::default(),
+            store_saves: Cell::default(),
             progress: Cell::default(),
             changed: Signal::default(),
         });
@@ -412,6 +424,7 @@ impl Client {
         if attr.content_version < file.first_opened_at.get() {
             attr = self.attr_by(ino, query).await?;
         }
+        self.note_cached_forfeits(&file);
         if file.handles.get() == 0 {
             file.first_opened_at.set(attr.content_version);
             file.note_first_open(&attr);
@@ -422,87 +435,6 @@ impl Client {
 
     pub fn is_only_writer(&self, handle: Handle) -> bool {
         self.handle(handle).is_ok_and(|open| open.access.write && open.file.writers.get() == 1)
-    }
-
-    /// `fsync`: everything written to the file so far, on any mount, is on three disks, and no mount
-    /// can show anything older. What another node has lost with its write token is not reported.
-    pub async fn sync(&self, handle: Handle) -> Result<()> {
-        let has_had_token = self.give_back_at_first_sync(handle);
-        let open = self.save(handle).await?;
-        self.0.files.borrow_mut().losses.report(&open)?;
-        let file = open.file.clone();
-        if has_had_token {
-            return self.settle(&file).await;
-        }
-        match self.save_others(&file).await {
-            Ok(version) => self.settle_with_others(&file, version).await,
-            // The file has gone, and so has no writer.
-            Err(Errno::STALE) => self.settle(&file).await,
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Has other mounts commit their writes. Gives a version of the content that includes them all.
-    async fn save_others(&self, file: &File) -> Result<u64> {
-        let _sync = file.syncs.enter(1).await;
-        // A write token lasts only as long as its session. That is no concern under a lock on the
-        // whole file: whoever has locked any of it since leaves nothing in a buffer.
-        if !file.locks.borrow().covers_all() {
-            self.session().await?;
-        }
-        let granted_at = file.buffer.borrow().as_ref().and_then(Buffer::version_if_kept);
-        match granted_at {
-            Some(version) => Ok(version),
-            None => self.version_after_writer(file).await,
-        }
-    }
-
-    async fn version_after_writer(&self, file: &File) -> Result<u64> {
-        let (ino, tells_of_watchers) = (file.ino, self.0.host.level().get() >= Level(7));
-        if let Some(attr) = self.cached_attr(ino) {
-            return Ok(attr.content_version);
-        }
-        let answer = self.ask(ino.shard(), Query::Read { ino, offset: 0, len: 1 }).await?;
-        let view = view_of(&answer, ino)?;
-        if tells_of_watchers && !view.is_watched {
-            file.note_settled(view.attr.content_version);
-        }
-        Ok(view.attr.content_version)
-    }
-
-    /// As [`Self::sync`], for this mount's own changes only. It fails only for a loss of this handle's.
-    pub async fn sync_own(&self, handle: Handle) -> Result<()> {
-        self.sync_piece(handle, false).await
-    }
-
-    /// The same after one piece of a write. If another is sure to follow, the settling is left to that.
-    ///
-    /// Otherwise the call may be keeping the token in case one does. A refresh that needs it, which takes a
-    /// truncation just before, ends once the call has lost it for sending nothing more.
-    pub async fn sync_piece(&self, handle: Handle, has_sequel: bool) -> Result<()> {
-        let open = self.save(handle).await?;
-        open.check()?;
-        if has_sequel { Ok(()) } else { self.settle(&open.file).await }
-    }
-
-    /// Waits until the file's writes have been committed, or lost.
-    async fn save(&self, handle: Handle) -> Result<Rc<Open>> {
-        let open = self.0.files.borrow().even_if_failed(handle)?;
-        if open.check().is_ok() {
-            self.drain(&open.file).await?;
-        }
-        Ok(open)
-    }
-
-    /// `syncfs`: [`Self::sync_own`] for every file. It fails once after any loss.
-    pub async fn sync_all(&self) -> Result<()> {
-        let files = self.0.files.borrow().all();
-        let sync = async |file| {
-            self.drain(file).await?;
-            self.settle(file).await
-        };
-        futures::future::try_join_all(files.iter().map(sync)).await?;
-        self.0.files.borrow_mut().losses.owed_to_syncfs.take().map_or(Ok(()), Err)
     }
 
     /// `close`, of any descriptor: makes the writes durable, drops the owner's range locks, and

@@ -10,8 +10,8 @@ use baton_wire::{Errno, Ino, Level, SessionId, ShardId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Client, Handle, claim::Grant, closing::Closing, files::File, lock_waits::Waiter,
-    locks::HeldLocks,
+    Access, Client, Handle, claim::Grant, closing::Closing, files::File, forfeits::SeenForfeits,
+    lock_waits::Waiter, locks::HeldLocks,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Handover {
     /// The writers among those that have lost nothing of their own.
     #[serde(with = "Since::<8>")]
     bystanders: Set<Handle>,
+    /// Those of each handle's file, and how many of them are not owed to it.
+    #[serde(with = "Since::<8>")]
+    forfeits: Vec<(Handle, SeenForfeits, u32)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -135,6 +138,7 @@ impl Client {
             losses: untold.chain(folded).collect(),
             unseen_losses: by_handle.then(|| unseen.collect()),
             bystanders: files.bystanders().filter(|_| by_handle).collect(),
+            forfeits: files.forfeits().filter(|_| by_handle).collect(),
             missed_ends: files
                 .all()
                 .iter()
@@ -156,6 +160,12 @@ impl Client {
             let file = self.file(open.ino);
             let is_spared = from.bystanders.contains(&open.handle);
             self.0.files.borrow_mut().reopen(file, open, unseen.copied(), is_spared);
+        }
+        for (handle, seen, before) in from.forfeits {
+            if let Ok(open) = self.0.files.borrow().even_if_failed(handle) {
+                open.file.forfeits.set(seen);
+                open.forfeits_before.set(before);
+            }
         }
         from.grants.into_iter().for_each(|(ino, grant)| self.file(ino).inherit_grant(grant));
         for (ino, end) in from.missed_ends {

@@ -70,6 +70,11 @@ pub trait Kernel {
         Box::pin(ready(()))
     }
 
+    /// Hands the client what has been stored into the file's pages so far, or tells it of their loss.
+    fn write_back(&self, _ino: Ino) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
     /// Whether a program may take its stores into the file for shown before we have heard of them.
     fn hides_stores(&self, _ino: Ino) -> bool {
         false

@@ -10,7 +10,7 @@
 //! | a request to a shard, and its retries | `request`, `detour`, `doubt`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
 //! | a write, from the call to three disks | `write`, `room`, `buffer`, `commit` |
-//! | who is told of a write that was lost | `losses` |
+//! | `fsync`, and who is told of a write that was lost | `sync`, `losses`, `forfeits` |
 //! | mapped files, here and on other mounts | `claim`, `patch`, `watch` |
 //! | a restart of the daemon under open files | `handover` |
 
@@ -26,6 +26,7 @@ mod detour;
 mod doubt;
 mod exclusion;
 mod files;
+mod forfeits;
 mod handoff;
 mod handover;
 mod hold;
@@ -49,6 +50,7 @@ mod request;
 mod room;
 mod runs;
 mod session;
+mod sync;
 mod walk_ahead;
 mod watch;
 mod write;

@@ -72,12 +72,6 @@ impl HeldLocks {
         ranges.any(|(start, end)| *start < to && *end >= from)
     }
 
-    /// Whether one lock covers every byte that the file can have.
-    pub(crate) fn covers_all(&self) -> bool {
-        let mut ranges = self.by_owner.values().flat_map(|held| &held.ranges);
-        ranges.any(|(start, end)| *start == 0 && *end >= i64::MAX as u64)
-    }
-
     /// The owner is locking through this handle, so no other handle's release may unlock it.
     fn move_to(&mut self, owner: Owner, handle: Handle) {
         self.by_owner.entry(owner).and_modify(|held| held.handle = handle);

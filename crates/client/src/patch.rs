@@ -51,6 +51,7 @@ impl Client {
         let runs: Vec<_> = differences(before, &after).take(RUNS_MAX + 1).collect();
 
         let file = &open.file;
+        file.note_written();
         let _write_back = WriteBack::begin(file);
         let _turn = file.turn.enter(1).await;
         let is_through = open.must_write_through(Some(span.clone()));

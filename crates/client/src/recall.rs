@@ -7,7 +7,8 @@ use baton_wire::{
     shard::Query,
     timing::HOLD,
     token::{
-        Census, Progress, Purge, Push, Recall, RecallWrite, Refresh, Stamp, Token, YieldPages,
+        Census, Progress, Purge, Push, Recall, RecallWrite, Refresh, SaveStores, Stamp, Token,
+        YieldPages,
     },
 };
 
@@ -43,6 +44,8 @@ impl Client {
         let client = self.clone();
         self.0.rpc.serve(move |_, request| client.clone().on_yield(request));
         let client = self.clone();
+        self.0.rpc.serve(move |_, request| client.clone().on_save_stores(request));
+        let client = self.clone();
         self.0.rpc.serve(move |_, purge| client.clone().on_purge(purge));
         for method in [
             Recall::METHOD,
@@ -52,6 +55,7 @@ impl Client {
             Census::METHOD,
             Push::METHOD,
             YieldPages::METHOD,
+            SaveStores::METHOD,
         ] {
             self.0.rpc.restrict(method, &[Role::Shard]);
         }

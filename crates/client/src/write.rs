@@ -303,6 +303,7 @@ impl Client {
     ) -> Result<u64> {
         let file = &open.file;
         self.spend(file, data.len());
+        file.note_written();
         let mut slot = file.buffer.borrow_mut();
         let buffer = slot.as_mut().ok_or(Errno::IO)?;
         let offset = offset.unwrap_or(buffer.size);
@@ -335,6 +336,7 @@ impl Client {
         };
         open.check()?;
         self.spend(file, data.len());
+        file.note_written();
         let mut runs = Runs::default();
         runs.lay(Extent { offset: offset.unwrap_or(0), data: Data::Inline(data) });
         let mut extents = self.store(session, ino, &runs, place).await?;

@@ -124,6 +124,13 @@ impl Kernel for Link {
         }
     }
 
+    fn write_back(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
+        match self.filesystem.get().and_then(Weak::upgrade) {
+            Some(filesystem) => Box::pin(async move { filesystem.fetch_stores(ino).await }),
+            None => Box::pin(async {}),
+        }
+    }
+
     fn hides_stores(&self, ino: Ino) -> bool {
         self.caches().is_some_and(|caches| caches.hides_stores(ino))
     }

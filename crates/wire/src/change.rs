@@ -56,7 +56,12 @@ pub enum Change {
     /// The same, but it is granted even if the file has rival writers.
     Demand { ino: Ino },
     /// Gives write tokens back. Numbers that are not the current ones are ignored.
-    Release { tokens: Vec<WriteToken> },
+    Release {
+        tokens: Vec<WriteToken>,
+        /// Writes that were buffered under them have been dropped.
+        #[serde(with = "Since::<8>")]
+        has_lost: bool,
+    },
     /// Lays extents over the file, in order, and grows it to cover them.
     ///
     /// They are written through, after recalling any other holder. Mounts now send no `token`, `release`

@@ -90,7 +90,7 @@ impl Limits {
             | Query::Watch { .. }
             | Query::Return { .. } => Ok(()),
             // A reader may call `fsync`.
-            Query::Settle { .. } => Ok(()),
+            Query::Settle { .. } | Query::SaveStores { .. } => Ok(()),
             Query::Push { .. }
             | Query::Claim { .. }
             | Query::Disown { .. }

@@ -15,7 +15,7 @@ use crate::{
     fs::{Attr, ChunkRef, Entry, Layout, Lock, Name, Timestamp},
     premise::Premise,
     room::Allowance,
-    token::{Lasting, Stamp, Token},
+    token::{Forfeits, Lasting, Stamp, Token},
 };
 
 /// The most entries in one [`Page`].
@@ -112,6 +112,9 @@ pub enum Query {
     Prefetch { dir: Ino },
     /// From level 7: gives [`Detail::Headroom`].
     Headroom { ino: Ino },
+    /// From level 8: succeeds once any other owner of the file has carried out a
+    /// [`SaveStores`](crate::token::SaveStores), or its lease has ended. Only a retry repeats `nonce`.
+    SaveStores { ino: Ino, nonce: u64 },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and
@@ -186,6 +189,8 @@ pub struct View {
     /// In the answer to a change, if the sender has the file's write token.
     #[serde(with = "Since::<8>")]
     pub allowance: Allowance,
+    #[serde(with = "Since::<8>")]
+    pub forfeits: Option<Forfeits>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

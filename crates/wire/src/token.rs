@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ino, SessionId, ShardId, call,
+    Errno, Ino, Level, NodeId, SessionId, ShardId, call,
     fs::{Attr, Name},
 };
 
@@ -42,6 +42,23 @@ pub struct Stamp {
 pub struct WriteToken {
     pub ino: Ino,
     pub number: u64,
+}
+
+/// How often a file's write token, or its pages, have passed on from a mount that may not have saved all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forfeits {
+    pub count: u32,
+    /// The node of the latest such mount.
+    pub last: Option<NodeId>,
+}
+
+impl Forfeits {
+    /// From which they are counted, and [`SaveStores`] is served.
+    pub const LEVEL: Level = Level(8);
+
+    pub fn add(&mut self, loser: SessionId) {
+        *self = Self { count: self.count.saturating_add(1), last: Some(loser.node) };
+    }
 }
 
 /// Voids these tokens if they were granted before `stamp`, even by an answer still in flight.
@@ -140,6 +157,24 @@ pub struct YieldPages {
     pub bytes: std::ops::Range<u64>,
 }
 call!(319, Mount, YieldPages => Progress);
+
+/// The file's owner commits what had been stored into its pages by the time of `stamp`, and stays the owner.
+/// It is repeated until the answer is [`Saving::Done`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveStores {
+    pub session: SessionId,
+    pub ino: Ino,
+    pub stamp: Stamp,
+}
+call!(318, Mount, SaveStores => Saving);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Saving {
+    Done(Result<(), Errno>),
+    /// As in [`Progress`].
+    Working(u64),
+    NotMine,
+}
 
 /// Asks which of these unlinked files the mount has open, or is opening. It must ask the leader
 /// before it opens any of the others. The reply is `None` if the session is not this mount's.

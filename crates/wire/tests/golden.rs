@@ -88,6 +88,7 @@ fn golden_public_messages() {
         token::Refresh,
         token::Push,
         token::YieldPages,
+        token::SaveStores,
         token::Purge,
         token::Census,
         token::AwaitReleases

@@ -46,7 +46,6 @@ fn an_fsync_saves_another_nodes_writes_and_has_mappings_show_them() {
     assert_eq!(fs::read(path(4)).unwrap()[1..], RECORD);
 }
 
-/// An open bug: nobody can tell whether a dead node had anything buffered.
 #[test]
 fn an_fsync_fails_if_another_nodes_writes_have_died_with_it() {
     let cluster = Cluster::up();
@@ -57,4 +56,62 @@ fn an_fsync_fails_if_another_nodes_writes_have_died_with_it() {
     if file.sync_all().is_ok() {
         assert_eq!(fs::read(path(3)).unwrap().len(), RECORD.len());
     }
+}
+
+/// A file of one byte, "a", into whose mapping node 1 has stored "b".
+pub struct Word {
+    _file: File,
+    page: *mut libc::c_void,
+}
+
+impl Word {
+    /// Also gives a reader on node 2.
+    pub fn store(cluster: &Cluster) -> (Self, File) {
+        let path = |node| cluster.mount(node).join("word");
+        fs::write(path(2), "a").unwrap();
+        let other = File::open(path(2)).unwrap();
+        let file = File::options().read(true).write(true).open(path(1)).unwrap();
+        let (rights, fd) = (libc::PROT_WRITE, file.as_raw_fd());
+        // SAFETY: the mapping is new.
+        let page = unsafe { libc::mmap(ptr::null_mut(), 1, rights, libc::MAP_SHARED, fd, 0) };
+        assert_ne!(page, libc::MAP_FAILED);
+        let word = Self { _file: file, page };
+        word.set(b'b');
+        (word, other)
+    }
+
+    pub fn set(&self, byte: u8) {
+        // SAFETY: the file has its first byte.
+        unsafe { self.page.cast::<u8>().write_volatile(byte) }
+    }
+}
+
+impl Drop for Word {
+    fn drop(&mut self) {
+        // SAFETY: it is not used again.
+        unsafe { libc::munmap(self.page, 1) };
+    }
+}
+
+#[test]
+fn an_fsync_saves_stores_into_another_nodes_mapping() {
+    let cluster = Cluster::up();
+    let daemon = cluster.pid(1) as i32;
+    let (word, other) = Word::store(&cluster);
+    other.sync_all().unwrap();
+    assert_eq!(fs::read(cluster.mount(3).join("word")).unwrap(), b"b");
+    word.set(b'c');
+    other.sync_all().unwrap();
+    kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+    assert_eq!(fs::read(cluster.mount(3).join("word")).unwrap(), b"c");
+}
+
+#[test]
+fn an_fsync_fails_once_if_another_nodes_stores_have_died_with_it() {
+    let cluster = Cluster::up();
+    let daemon = cluster.pid(1) as i32;
+    let (_word, other) = Word::store(&cluster);
+    kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+    assert_eq!(other.sync_all().unwrap_err().raw_os_error(), Some(libc::EIO));
+    other.sync_all().unwrap();
 }

@@ -47,8 +47,8 @@ fn stand_sentry(site: &mut Site) -> Step {
         rustix::fs::flock(&file, FlockOperation::LockExclusive)?;
         Ok(file)
     })?;
-    // With nothing to save, `fsync` asks no other node, and fails only on a dead descriptor.
-    site.sleep_while(Time::MAX, || file.sync_data().is_ok());
+    // With nothing to save, closing a duplicate asks no other node, and fails only on a dead descriptor.
+    site.sleep_while(Time::MAX, || file.try_clone().and_then(close).is_ok());
     site.recorder.alarms.fetch_add(u64::from(!site.stopping()), SeqCst);
     site.act(Op::Sentry, || file.write_all_at(b"awake", 0).and_then(|()| close(file)))
 }

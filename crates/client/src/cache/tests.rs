@@ -39,6 +39,7 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         is_mapped: false,
         is_private: false,
         allowance: Default::default(),
+        forfeits: None,
     };
     let facts = Facts { views: vec![view], names, page };
     Answer {

@@ -97,7 +97,7 @@ pub struct Seen {
     pub permissions: Permissions,
     pub size: u64,
     pub links: u32,
-    pub(crate) file: OwnedFd,
+    pub file: OwnedFd,
 }
 
 impl Door {

@@ -1,20 +1,18 @@
-//! Having a file's dirty pages written back together, when a purge is sending them one by one.
+//! Having a file's dirty pages written back through an `open` of our own.
 //!
-//! A purge waits for each page's write-back. Once a mapping has outlived a descriptor, that waits for its
-//! commit, so a large mapping would take minutes. Nothing but speed depends on this.
+//! That is for calls that have no descriptor of it here, and for a purge that is sending the pages one by one. Once a
+//! mapping has outlived a descriptor, each of those waits for its commit, so a large mapping would take minutes.
 
 use std::{
     cell::Cell,
-    os::fd::{AsRawFd, BorrowedFd},
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::SeqCst},
-    },
+    os::fd::{AsRawFd, OwnedFd, RawFd},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use baton_fuse_proto::request::{Op, Request, UNKNOWN_THREAD};
-use baton_fuse_sys::gate::Gate;
+use baton_fuse_proto::request::{Op, Request};
+use baton_fuse_sys::{borrow, gate::Gate};
 use baton_wire::Ino;
+use futures::channel::oneshot;
 use rustix::fs::{Mode, OFlags};
 
 use super::Filesystem;
@@ -26,39 +24,72 @@ pub(super) struct Flusher {
     /// How many write-backs in a row have come during a purge.
     write_backs: Cell<u32>,
     turn: baton_host::Gate,
-    /// The thread that is at it, or else 0.
-    thread: Arc<AtomicU32>,
+    threads: Openers,
+}
+
+/// The threads that are in such an `open`.
+#[derive(Clone, Default)]
+struct Openers(Arc<Mutex<Vec<u32>>>);
+
+impl Openers {
+    fn lock(&self) -> MutexGuard<'_, Vec<u32>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// `file` is open for its path only.
+    fn open(&self, file: RawFd) -> Option<OwnedFd> {
+        let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        self.lock().push(thread);
+        let opened = rustix::fs::open(format!("/proc/self/fd/{file}"), flags, Mode::empty());
+        self.lock().retain(|it| *it != thread);
+        opened.ok()
+    }
 }
 
 impl Default for Flusher {
     fn default() -> Self {
-        Self { write_backs: Cell::new(0), turn: baton_host::Gate::new(1), thread: Arc::default() }
+        Self {
+            write_backs: Cell::new(0),
+            turn: baton_host::Gate::new(1),
+            threads: Openers::default(),
+        }
     }
 }
 
 impl Filesystem {
     /// Call it for each write-back that is to wait for its commit.
     pub(super) fn hasten_purge(&self, ino: Ino) {
-        let Flusher { write_backs, turn, thread } = &self.flusher;
+        let Flusher { write_backs, turn, threads } = &self.flusher;
         write_backs.update(|count| if self.caches.is_purging() { count + 1 } else { 0 });
         let is_long = write_backs.get() >= WRITE_BACKS_ALONE;
         let Some(turn) = turn.try_enter(1).filter(|_| is_long) else { return };
         write_backs.set(0);
-        let (caches, thread) = (self.caches.clone(), thread.clone());
+        let (caches, threads) = (self.caches.clone(), threads.clone());
         self.host().spawn(async move {
             let flush = caches.door.lend_file(ino, move |file| {
-                thread.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, SeqCst);
-                start_write_back(file);
-                thread.store(0, SeqCst);
+                threads.open(file.as_raw_fd()).inspect(start_write_back);
             });
             flush.await;
             drop(turn);
         });
     }
 
-    /// Serves that `open`. It makes no handle, like the one that takes a call from the gate.
+    /// Waits for the write-backs. False if they could not be started, or one has failed.
+    pub(super) async fn write_back_by_opening(&self, ino: Ino) -> bool {
+        let (threads, (sender, is_saved)) = (self.flusher.threads.clone(), oneshot::channel());
+        let Some(seen) = self.caches.door.peek(ino).await else { return false };
+        drop(self.caches.borrowers.run(move |_| {
+            let fd = seen.file.as_raw_fd();
+            // SAFETY: that only names the descriptor, in the process's table.
+            unsafe { borrow::write_back_through(move || threads.open(fd), || _ = sender.send(())) }
+        }));
+        is_saved.await.is_ok()
+    }
+
+    /// Serves such an `open`. It makes no handle, like the one that takes a call from the gate.
     pub fn answer_flusher(&self, request: &Request, op: &Op) -> bool {
-        if request.pid == UNKNOWN_THREAD || request.pid != self.flusher.thread.load(SeqCst) {
+        if !self.flusher.threads.lock().contains(&request.pid) {
             return false;
         }
         if let Op::Open(_) = op {
@@ -69,11 +100,7 @@ impl Filesystem {
     }
 }
 
-fn start_write_back(file: BorrowedFd) {
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    if let Ok(file) = rustix::fs::open(path, flags, Mode::empty()) {
-        // SAFETY: it takes only numbers.
-        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-    }
+fn start_write_back(file: &OwnedFd) {
+    // SAFETY: it takes only numbers.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }

@@ -92,9 +92,20 @@ impl Filesystem {
 
     /// Has the kernel write back whatever has been stored into mappings of the request's file.
     pub(super) async fn save_stores(&self, request: &Request) {
-        let (caches, ino) = (&self.caches, request.ino);
+        self.write_back_or_purge(request.ino, self.write_back_for(request)).await;
+    }
+
+    /// The same, with all that an `fsync` would add, for a call that has no descriptor of the file on this node.
+    pub async fn fetch_stores(&self, ino: Ino) {
+        self.write_back_or_purge(ino, self.write_back_by_opening(ino)).await;
+        self.settle_orphans(ino).await;
+    }
+
+    /// `write_back` keeps the pages, and gives false if it could not be done.
+    async fn write_back_or_purge(&self, ino: Ino, write_back: impl Future<Output = bool>) {
+        let caches = &self.caches;
         if caches.with_inode(ino, |inode| inode.spares_pages()) == Some(true)
-            && !(caches.features.waits_for_write_backs() && self.write_back_for(request).await)
+            && !(caches.features.waits_for_write_backs() && write_back.await)
         {
             caches.start_purge(ino);
         }

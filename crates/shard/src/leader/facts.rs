@@ -5,7 +5,7 @@ use baton_wire::{
     Errno, Ino, Level, SessionId,
     fs::{Entry, INLINE_MAX, Kind, Layout, Name},
     shard::{Answer, Binding, Detail, Facts, Listed, Page, View},
-    token::{Stamp, Token},
+    token::{Forfeits, Stamp, Token},
 };
 
 use super::Leader;
@@ -171,6 +171,7 @@ impl<'a> Report<'a> {
             && self.leader.is_private(&attr, self.session);
         let is_writer = || self.records.writer(inode).is_some_and(|it| it.session == self.session);
         let allowance = (self.answers_change && is_writer()).then(|| self.leader.allowance(inode));
+        let counts_forfeits = self.leader.host().level().get() >= Forfeits::LEVEL;
         let view = View {
             attr,
             layout,
@@ -181,6 +182,7 @@ impl<'a> Report<'a> {
             is_mapped,
             is_private,
             allowance: allowance.unwrap_or_default(),
+            forfeits: (is_file && counts_forfeits).then(|| self.records.forfeits(inode)),
         };
         self.facts.views.push(view);
     }

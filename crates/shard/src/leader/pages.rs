@@ -13,10 +13,11 @@ use std::{cell::RefCell, ops::Range, rc::Rc};
 
 use baton_host::{Either, Gate, Map, Permit, Set, race};
 use baton_wire::{
-    Ino, SessionId,
+    Errno, Ino, SessionId,
     shard::{Detail, Refusal},
-    token::{Progress, Token, YieldPages},
+    token::{Progress, SaveStores, Saving, Stamp, Token, YieldPages},
 };
+use futures::FutureExt;
 
 use super::{
     Leader,
@@ -36,6 +37,7 @@ pub struct Pages {
     turns: RefCell<Map<Ino, Rc<Gate>>>,
     /// A claim keeps its place in the queue while it is being asked for again.
     claims: Flights<(Ino, SessionId, u64), ()>,
+    saves: Flights<(SessionId, u64), Result<(), Errno>>,
     yielding: RefCell<Set<(Ino, SessionId)>>,
     changing: Waits<Ino>,
     /// A change has ended, or a yield has begun.
@@ -156,6 +158,47 @@ impl Leader {
         Detail::Done
     }
 
+    /// For an `fsync`. It takes no page, and so needs no turn.
+    pub(super) async fn save_stores(
+        self: &Rc<Self>,
+        asker: SessionId,
+        ino: Ino,
+        nonce: u64,
+    ) -> Result<Result<Detail, Errno>, Refusal> {
+        let leader = self.clone();
+        let work = Box::pin(async move {
+            leader.nearly_ready().await?;
+            let Some(Owner { session, .. }) = leader.records().other_owner(ino, asker) else {
+                return Ok(Ok(()));
+            };
+            let released = leader.recalls.voided.until(|| leader.records().is_released(session));
+            Ok(race(released.map(Ok), leader.ask_to_save(session, ino)).await.into_inner())
+        });
+        let saved = self.pages.saves.join_or_start(self, (asker, nonce), work).await?;
+        Ok(saved.map(|()| Detail::Done))
+    }
+
+    async fn ask_to_save(&self, session: SessionId, ino: Ino) -> Result<(), Errno> {
+        let stamp = Stamp { term: self.term, serial: self.tokens.borrow_mut().next_serial() };
+        let mut written_back = 0;
+        loop {
+            let pause = self.host().now() + RETRY;
+            match self.routes.call(session.node, &SaveStores { session, ino, stamp }).await {
+                Some(Saving::Done(outcome)) => return outcome,
+                Some(Saving::Working(count)) => self.note_write_backs(&mut written_back, count),
+                Some(Saving::NotMine) | None => {}
+            }
+            self.host().sleep_until(pause).await;
+        }
+    }
+
+    /// There may be a great many dirty pages, and those who wait must not give up.
+    fn note_write_backs(&self, so_far: &mut u64, count: u64) {
+        if std::mem::replace(so_far, count) < count {
+            self.advanced_at.set(Some(self.host().now()));
+        }
+    }
+
     /// Keep the result until the change has been applied, but not while waiting for a write token: its
     /// holder may be waiting for a page.
     pub(super) async fn make_way(&self, ino: Ino, order: &mut Order) -> Changing<'_> {
@@ -202,12 +245,7 @@ impl Leader {
             let pause = self.host().now() + RETRY;
             match self.routes.call(request.session.node, request).await {
                 Some(Progress::Done { .. } | Progress::Watching { .. }) => return,
-                Some(Progress::Working(count)) => {
-                    // There may be a great many dirty pages, and those who wait must not give up.
-                    if std::mem::replace(&mut written_back, count) < count {
-                        self.advanced_at.set(Some(self.host().now()));
-                    }
-                }
+                Some(Progress::Working(count)) => self.note_write_backs(&mut written_back, count),
                 Some(Progress::NotMine) | None => {}
             }
             self.host().sleep_until(pause).await;

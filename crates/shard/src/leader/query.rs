@@ -53,6 +53,7 @@ impl Leader {
             Query::Claim { ino, number } => Ok(self.claim(session, ino, number).await?),
             Query::Disown { ino, number } => Ok(self.disown(session, ino, number).await?),
             Query::AwaitOwner { ino } => Ok(self.await_owner(session, ino).await),
+            Query::SaveStores { ino, nonce } => self.save_stores(session, ino, nonce).await?,
             Query::Purge { ino } => Ok(self.purge(session, ino).await),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             Query::Push { ino, what } => Ok(self.push(session, ino, what).await?),

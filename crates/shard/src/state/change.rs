@@ -210,8 +210,8 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
             attributes::set_xattr(draft, session, *ino, name, value.as_ref(), *mode)
         }
         Change::Acquire { ino } | Change::Demand { ino } => content::acquire(draft, session, *ino),
-        Change::Release { tokens } => {
-            tokens.iter().for_each(|token| content::release(draft, session, *token));
+        Change::Release { tokens, has_lost } => {
+            tokens.iter().for_each(|token| content::release(draft, session, *token, *has_lost));
             Ok(Detail::Done)
         }
         Change::Write { ino, extents, mtime, times, token, release, strip, claim: _ } => {

@@ -22,23 +22,31 @@ const TAIL_MAX: u64 = 256 * 1024;
 pub fn acquire(draft: &mut Draft, session: SessionId, ino: Ino) -> Result<Detail, Halt> {
     writable_size(draft, session, ino)?;
     let number = draft.index;
-    draft.amend(ino)?.writer = Some(Writer { session, number });
+    let former = draft.amend(ino)?.writer.replace(Writer { session, number });
+    draft.displace(ino, former.map(|it| it.session));
     // Nothing changes yet, but nobody else may go on caching what is about to.
     draft.footprint.change(Token::Inode(ino));
     Ok(Detail::Acquired(Some(WriteToken { ino, number })))
 }
 
-pub fn release(draft: &mut Draft, session: SessionId, token: WriteToken) {
+pub fn release(draft: &mut Draft, session: SessionId, token: WriteToken, has_lost: bool) {
     if holds(draft, session, token) {
-        seize(draft, token);
+        end_token(draft, token, has_lost);
     }
 }
 
-pub fn seize(draft: &mut Draft, WriteToken { ino, number }: WriteToken) {
+pub fn seize(draft: &mut Draft, token: WriteToken) {
+    end_token(draft, token, true);
+}
+
+fn end_token(draft: &mut Draft, WriteToken { ino, number }: WriteToken, is_forfeit: bool) {
     if let Ok(inode) = draft.amend(ino)
-        && inode.writer.take_if(|writer| writer.number == number).is_some()
+        && let Some(writer) = inode.writer.take_if(|writer| writer.number == number)
     {
         draft.outcome.freed.push(ino);
+        if is_forfeit {
+            draft.forfeit(ino, writer.session);
+        }
     }
 }
 
@@ -70,7 +78,7 @@ pub fn write(
         rewrite(draft, ino, mtime, size.max(end), extents.cloned().map(Piece::Data).collect())?;
     }
     if let Some(token) = token.filter(|_| then_release) {
-        release(draft, session, token);
+        release(draft, session, token, false);
     }
     Ok(Detail::Done)
 }

@@ -3,6 +3,7 @@
 use baton_wire::{
     Ino, ProjectId, SessionId, Since,
     fs::{Attr, Caller, Kind, Timestamp},
+    token::Forfeits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,9 @@ pub struct Inode {
     pub top_of: Option<ProjectId>,
     #[serde(with = "Since::<8>")]
     pub links: Links,
+    /// But for those of `writer` and `owner`: see `forfeits`.
+    #[serde(with = "Since::<8>")]
+    pub forfeits: Forfeits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +105,7 @@ impl Inode {
             project: ProjectId::NONE,
             top_of: None,
             links: Links::default(),
+            forfeits: Forfeits::default(),
         }
     }
 

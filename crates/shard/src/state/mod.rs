@@ -15,6 +15,7 @@ pub mod draft;
 mod eras;
 pub mod extents;
 pub mod fixes;
+mod forfeits;
 mod forgetting;
 pub mod inode;
 pub mod intents;

@@ -78,6 +78,7 @@ pub fn check(draft: &mut Draft, order: &Order) -> Result<(), Halt> {
         // The record has stayed for its node's next session, whose pages are now out of date.
         if owner.session.node != session.node {
             draft.amend(ino)?.owner = None;
+            draft.forfeit(ino, owner.session);
         }
         return Ok(());
     }
@@ -108,6 +109,7 @@ pub fn own(draft: &mut Draft, ino: Ino, session: SessionId, number: u64, yielded
     let earlier = inode.owner.filter(|it| it.session.node == session.node);
     // The numbers start again when the machine does.
     let first = earlier.map_or(number, |it| it.first.min(number));
+    draft.displace(ino, inode.owner.map(|it| it.session));
     if let Ok(inode) = draft.amend(ino) {
         inode.owner = Some(Owner { session, first, number });
     }

@@ -2,11 +2,15 @@
 
 use baton_sim::Mount;
 use baton_wire::{
-    Errno, Ino,
+    Call, Errno, Ino, NodeId,
     fs::{Lock, LockMode},
+    shard::{Detour, Submit},
+    token::RecallWrite,
 };
 
 use crate::script::*;
+
+const B: NodeId = NodeId(6);
 
 /// Writes through a descriptor that stays open, once the earlier opens no longer count as contention.
 async fn leave_in_buffer(s: &Stage, writer: &Mount, ino: Ino) {
@@ -77,7 +81,6 @@ fn a_write_token_that_has_passed_on_vouches_for_nothing_under_a_lock_on_other_by
     sync_cut_off_under(Lock { end: 3, ..whole_file(1, LockMode::Exclusive) });
 }
 
-/// An open bug.
 #[test]
 fn a_write_token_that_has_passed_on_vouches_for_nothing_under_an_ignored_lock() {
     sync_cut_off_under(whole_file(1, LockMode::Exclusive));
@@ -179,5 +182,113 @@ fn sync_past_an_unfinished_call(is_watcher: bool) {
         s.a.truncate(ino, 100).await.unwrap();
         assert_ne!(s.world.timeout(20 * SECOND, s.b.sync(other)).await, Some(Ok(())));
         assert_eq!(refreshes.get(), 1);
+    });
+}
+
+/// The leader cannot reach it, but it still renews its lease.
+#[test]
+fn a_write_token_that_has_been_seized_unheard_vouches_for_nothing() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let stale = s.a.open(ino, true).await.unwrap();
+        s.a.write(ino, stale, 0, text("old")).await.unwrap();
+        s.a.sync(stale).await.unwrap();
+        drop_recalls_to_a(s);
+        s.b.get(ino).await.unwrap();
+        let writer = s.b.open(ino, true).await.unwrap();
+        s.world.sleep(5 * SECOND).await;
+        s.b.write(ino, writer, 0, big(1)).await.unwrap();
+        assert_eq!(s.c.stat(ino).await.unwrap().size, 3);
+        s.a.sync(stale).await.unwrap();
+        assert_eq!(s.c.stat(ino).await.unwrap().size, big(1).len() as u64);
+    });
+}
+
+fn drop_recalls_to_a(s: &Stage) {
+    s.intercept(baton_world::Verdict::Drop, |it| {
+        it.to.node == A && it.method() == RecallWrite::METHOD
+    });
+}
+
+#[test]
+fn writes_that_die_with_another_node_fail_one_fsync_of_each_handle_that_was_open() {
+    for has_successor in [false, true] {
+        play(async |s| {
+            let ino = s.quiet_file("f", text("")).await;
+            let handles = [s.b.open(ino, false).await.unwrap(), s.b.open(ino, true).await.unwrap()];
+            leave_in_buffer(s, &s.a, ino).await;
+            s.world.kill(A);
+            if has_successor {
+                let successor = s.c.open(ino, true).await.unwrap();
+                s.world.sleep(30 * SECOND).await;
+                s.c.write(ino, successor, 0, big(2)).await.unwrap();
+            }
+            assert_eq!(s.b.sync(handles[0]).await, Err(Errno::IO));
+            let later = s.b.open(ino, false).await.unwrap();
+            s.reload(B, 300 * MILLI).await;
+            assert_eq!(s.b.sync(handles[1]).await, Err(Errno::IO));
+            for handle in handles.into_iter().chain([later]) {
+                s.b.sync(handle).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn writes_that_go_with_a_seized_token_fail_an_fsync_elsewhere() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        s.b.stat(ino).await.unwrap();
+        let handle = s.b.open(ino, false).await.unwrap();
+        leave_in_buffer(s, &s.a, ino).await;
+        s.intercept(baton_world::Verdict::Drop, |it| {
+            it.from.node == A && [Submit::METHOD, Detour::METHOD].contains(&it.method())
+        });
+        assert_eq!(s.b.sync(handle).await, Err(Errno::IO));
+        s.b.sync(handle).await.unwrap();
+    });
+}
+
+/// It would append its record again.
+#[test]
+fn a_mount_whose_own_writes_are_saved_is_not_failed_for_a_dead_writer() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let handles = [s.b.open(ino, true).await.unwrap(), s.b.open(ino, false).await.unwrap()];
+        leave_in_buffer(s, &s.a, ino).await;
+        s.world.kill(A);
+        s.b.append(ino, handles[0], text("record")).await.unwrap();
+        s.reload(B, 300 * MILLI).await;
+        for handle in handles {
+            s.b.sync(handle).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn the_death_of_a_writer_that_had_closed_the_file_fails_no_fsync() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let (handle, writer) = (s.b.open(ino, false).await, s.a.open(ino, true).await.unwrap());
+        s.a.write(ino, writer, 0, big(1)).await.unwrap();
+        s.a.close(writer).await.unwrap();
+        s.world.kill(A);
+        s.world.sleep(30 * SECOND).await;
+        s.b.sync(handle.unwrap()).await.unwrap();
+    });
+}
+
+/// An open bug.
+#[test]
+fn an_fsync_of_one_stripe_fails_if_another_has_died_with_its_node() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let (ours, theirs) =
+            (s.b.open(ino, true).await.unwrap(), s.a.open(ino, true).await.unwrap());
+        s.b.write(ino, ours, 1 << 20, text("b")).await.unwrap();
+        s.world.sleep(MINUTE).await;
+        s.a.write(ino, theirs, 0, big(1)).await.unwrap();
+        s.world.kill(A);
+        assert!(s.b.sync(ours).await.is_err() || s.c.get(ino).await.unwrap().starts_with(&big(1)));
     });
 }

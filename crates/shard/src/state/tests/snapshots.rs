@@ -245,7 +245,7 @@ fn a_write_token_that_comes_and_goes_costs_a_snapshot_nothing() {
     let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
     let snapshot = shard.take();
     let Ok(Detail::Acquired(Some(token))) = shard.change(Change::Acquire { ino }) else { panic!() };
-    shard.change(Change::Release { tokens: vec![token] }).unwrap();
+    shard.change(Change::Release { tokens: vec![token], has_lost: false }).unwrap();
     assert_eq!(shard.records().keeping().bytes, 0);
     assert_eq!(shard.records().at(snapshot).inode(ino).unwrap().attr, shard.inode(ino).attr);
 }
