@@ -1,4 +1,4 @@
-# programs-7: a hard-linked file that is renamed on its own node shows as deleted (open)
+# programs-7: a hard-linked file that is renamed on its own node shows as deleted
 
 **Found by** an outside tester of real programs (a model).
 
@@ -6,8 +6,16 @@
 
 **To repeat it.** Node 1 makes `sleep`, and links it to `twin`. Node 0 calls `stat` on `twin`, runs or opens `sleep`, renames it to `new`, calls `stat` on that, and reads the link in `/proc`. It is right if the file has one name, or if node 0 made both.
 
-**Cause,** by reading. The rename's lookup gets a spare node id (`fuse/src/ops/names.rs`), so the kernel drops the name that the program holds.
+**Cause.** The kernel skips a rename whose two names have one id. So a rename's lookup got a spare id whenever the kernel might have the file under another name, and the kernel dropped the name that the program held.
 
-**Not fixed yet.** The fix to try: give a spare id only once the rename's two names prove to be one file.
+**Fix.** The lookup gets the file's own id if tokens show that every other name which this rename could use is true at that instant (`dentry/rename_ids.rs`). To skip the rename is then right.
+Those names are the thread's last lookup of the file, and any that has had a lifetime since its directory's lock was last seen free. No further name gets a lifetime until the rename ends.
 
-**Test.** `calls`: `renames::an_open_file_with_two_names_has_its_new_path_after_a_rename_on_its_own_node`, which is expected to fail.
+The first idea was a spare id for the second lookup alone. But a lookup does not say which of the two it is, and the other may come from the kernel's cache.
+
+**Cost.** Such a rename may ask the shard about the other name. A thread passes the directory's lock once for each such rename, and once when such names expire.
+
+**What is left,** by reading. The spare id, and so the symptom, remains for 4 s after a reload, for a caller that `/proc` hides, when the shard grants no token for the names,
+and while the file is open for writing here without the write token ([W8](bug-w8-waiting-for-a-dead-nodes-file.md)).
+
+**Tests.** `calls`: `renames::an_open_file_*`. The `aliases` tests of `coherence` guard what the spare id was for.

@@ -4,6 +4,7 @@ pub mod aliases;
 pub mod invalidation;
 pub mod names;
 pub mod negative;
+pub mod rename_ids;
 pub mod retries;
 pub mod unrest;
 pub mod unseen;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Caches, Inode,
-    dentry::{aliases::Aliases, retries::Retries, victims::Victims},
+    dentry::{aliases::Aliases, rename_ids::RenameIds, retries::Retries, victims::Victims},
     node_id::nodes::Nodes,
     pages::twins::Twins,
     shared::ledger::Entry,
@@ -112,6 +112,7 @@ impl Caches {
         twins.take_over();
         retries.take_over(self.host.now());
         self.door.rename(door);
+        self.rename_ids = RenameIds::after_handover(self.host.now()).into();
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
             inode.aliases = Aliases::unknown();

@@ -77,6 +77,7 @@ pub struct Caches {
     /// Every inode that the kernel has, or is about to have.
     inodes: RefCell<Map<Ino, Inode>>,
     names: RefCell<dentry::names::Names>,
+    rename_ids: RefCell<dentry::rename_ids::RenameIds>,
     attributes: RefCell<attributes::Attributes>,
     in_hand: RefCell<ttl::in_flight::InHand>,
     /// The window's end and the task that waits for it, until what could outlast it has been taken back.
@@ -142,6 +143,7 @@ impl Caches {
             guard: Guard::new()?,
             inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
             names: RefCell::default(),
+            rename_ids: RefCell::default(),
             attributes: RefCell::default(),
             in_hand: RefCell::default(),
             closing: RefCell::default(),
@@ -202,6 +204,7 @@ impl Caches {
         self.suspends.stretch();
         self.attributes.borrow_mut().sweep(&self.device, self.host.now());
         self.names.borrow_mut().sweep(self.host.now());
+        self.retire_rival_names();
         self.watch.borrow_mut().with_ledger(|ledger, _| ledger.absences.sweep());
         self.nodes.borrow_mut().sweep(self.host.now());
         self.retries.borrow_mut().sweep(self.host.now());

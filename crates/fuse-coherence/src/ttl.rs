@@ -118,7 +118,8 @@ impl Lifetimes<'_> {
             Lease { until, absent_until, sweeps_left, entry, was_found, ..Lease::default() },
         );
         if let Some(file) = entry.filter(|entry| entry.kind != Kind::Dir) {
-            self.caches.with_inode(file.ino, |inode| inode.aliases.lease((dir, name)));
+            self.caches
+                .with_inode(file.ino, |inode| inode.aliases.lease((dir, name), self.caches.now()));
         }
         self.gifts.borrow_mut().names.push(((dir, name.clone()), entry.is_none()));
         self.gifts.borrow_mut().is_lasting |= is_lasting;

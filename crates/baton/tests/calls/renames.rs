@@ -10,7 +10,10 @@ use std::{
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::{Cluster, common::jam::Listing};
+use crate::{
+    Cluster,
+    common::jam::{Listing, path_of},
+};
 
 /// Node 1 has `wip/seq/shot` open, and node 2 moves `seq` into a directory that is covered on node 1.
 /// Gives how long the rename took, and how many timeouts it waited for.
@@ -108,7 +111,6 @@ with unittest.TestCase().assertRaises(FileNotFoundError):
     os.rename(f"{here}/work", "work", dst_dir_fd=done)'"#);
 }
 
-/// An open bug: the rename's lookup gets a spare id, so the kernel drops the name that is in use.
 #[test]
 fn an_open_file_with_two_names_has_its_new_path_after_a_rename_on_its_own_node() {
     let cluster = Cluster::up();
@@ -117,4 +119,17 @@ fn an_open_file_with_two_names_has_its_new_path_after_a_rename_on_its_own_node()
         mv mnt/0/old mnt/0/new; test -e mnt/0/new
         readlink /proc/self/fd/3");
     assert!(path.ends_with("/new\n"), "{path}");
+}
+
+#[test]
+fn an_open_file_keeps_its_path_through_a_rename_that_follows_one_by_another_node() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    fs::write(here.join("queued"), "").unwrap();
+    fs::rename(there.join("queued"), there.join("ready")).unwrap();
+    let job = fs::File::open(here.join("ready")).unwrap();
+    // The old name's eviction may still be under way.
+    thread::sleep(Duration::from_secs(2));
+    fs::rename(here.join("ready"), here.join("taken")).unwrap();
+    assert_eq!(path_of(&job), here.join("taken"));
 }

@@ -5,8 +5,8 @@
 //! after the walk, and each of them from its cache if it can: an eviction waits for the rename's locks. So:
 //!
 //! - A file has a lifetime under one name at a time. At least one of the two is then looked up.
-//! - That lookup gets a spare id if the kernel may have the file under any other name. With both
-//!   directories locked, it can gain no such name meanwhile except by the rename's own second lookup.
+//! - With both directories locked, the kernel can gain no other name for the file except by the rename's own
+//!   second lookup. If it may have one already, `rename_ids` says whether the lookup needs a spare id.
 //!
 //! A lookup that confirms a name holds no lock, and gives its lifetime to whatever our own rename has made
 //! of that name by then. So after a rename, only the name that it gave is worthy of one.
@@ -33,8 +33,12 @@ type Hash = NonZeroU64;
 pub struct Aliases {
     known: [Option<Hash>; 2],
     has_more: bool,
-    /// The name that was last given a lifetime.
-    leased: Option<Place>,
+    /// The name that was last given a lifetime, and when, unless no rename can have that from the cache.
+    leased: Option<(Place, Tick)>,
+    /// The same for earlier ones.
+    former: Vec<(Place, Tick)>,
+    /// The renames that rely on no further name getting a lifetime.
+    pub(super) renames: Vec<Tick>,
     /// When our own rename last moved it, and the one name that may get a lifetime, if any may.
     moved: Option<(Time, Option<Hash>)>,
     for_hidden: Option<Box<ForHidden>>,
@@ -77,8 +81,27 @@ impl Aliases {
         self.has_more || self.known.iter().flatten().any(|name| *name != hash(place))
     }
 
-    pub fn lease(&mut self, (dir, name): (Node, &Name)) {
-        self.leased = Some((dir, name.clone()));
+    pub fn may_have(&self, place: (Node, &Name)) -> bool {
+        self.has_more || self.known.contains(&Some(hash(place)))
+    }
+
+    pub fn lease(&mut self, (dir, name): (Node, &Name), now: Tick) {
+        self.retire((dir, name), None);
+        self.former.extend(self.leased.replace(((dir, name.clone()), now)));
+    }
+
+    /// The names that a rename may find in the kernel's cache, or have found there.
+    pub(super) fn cached(&self) -> impl Iterator<Item = &Place> {
+        self.leased.iter().chain(&self.former).map(|(place, _)| place)
+    }
+
+    /// No call has this name from the cache, unless it has got a lifetime after `as_of`.
+    pub(super) fn retire(&mut self, place: (Node, &Name), as_of: Option<Tick>) {
+        let is_over = |((dir, name), at): &(Place, Tick)| {
+            (*dir, name) == place && as_of.is_none_or(|it| *at < it)
+        };
+        self.leased.take_if(|it| is_over(it));
+        self.former.retain(|it| !is_over(it));
     }
 
     pub fn spared_for_hidden(&mut self, (dir, name): (Node, &Name)) {
@@ -115,21 +138,26 @@ impl Aliases {
     /// The kernel is about to lose this name, and holds its directory's lock until it has.
     pub fn remove(&mut self, place: (Node, &Name)) {
         self.known.iter_mut().for_each(|slot| _ = slot.take_if(|name| *name == hash(place)));
-        self.leased.take_if(|(dir, name)| (*dir, &*name) == place);
+        self.retire(place, None);
         self.for_hidden = None;
     }
 
-    fn rename(&mut self, [from, to]: [(Node, &Name); 2], exchanges: bool, now: Time) {
+    fn rename(
+        &mut self,
+        [from, to]: [(Node, &Name); 2],
+        exchanges: bool,
+        (now, tick): (Time, Tick),
+    ) {
         let before = self.clone();
         [from, to].into_iter().for_each(|place| self.remove(place));
         for (old, new) in [(from, to), (to, from)].into_iter().take(1 + usize::from(exchanges)) {
-            if before.has_more || before.known.contains(&Some(hash(old))) {
+            if before.may_have(old) {
                 self.add(new);
                 let is_alone = old != new && !before.has_other_than(old);
                 self.moved = Some((now, is_alone.then(|| hash(new))));
             }
-            if before.leased.as_ref().is_some_and(|(dir, name)| (*dir, name) == old) {
-                self.lease(new);
+            if before.leased.as_ref().is_some_and(|((dir, name), _)| (*dir, name) == old) {
+                self.lease(new, tick);
             }
         }
     }
@@ -148,20 +176,22 @@ impl Caches {
     pub(crate) fn may_lease(&self, ino: Ino, place: (Node, &Name)) -> bool {
         let is_taken = |Inode { aliases, .. }: &mut Inode| {
             aliases.has_just_left(place, self.host.now())
+                || !aliases.renames.is_empty()
+                    && !aliases.cached().any(|(dir, name)| (*dir, name) == place)
                 || aliases.clearing().is_some_and(|it| it.name != hash(place))
         };
         self.with_inode(ino, is_taken) != Some(true) && !self.is_leased_elsewhere(ino, place)
     }
 
     pub(crate) fn is_leased_elsewhere(&self, ino: Ino, place: (Node, &Name)) -> bool {
-        let may_run = |(dir, name): &Place| {
+        let may_run = |((dir, name), _): &(Place, Tick)| {
             (*dir, name) != place && self.cached_meaning((*dir, name)) == Some(ino)
         };
         self.with_inode(ino, |it| it.aliases.leased.as_ref().is_some_and(may_run)) == Some(true)
     }
 
     pub(crate) fn take_lease_of(&self, ino: Ino) -> Option<(Node, Batch)> {
-        let (dir, name) = self.with_inode(ino, |inode| inode.aliases.leased.clone())??;
+        let ((dir, name), _) = self.with_inode(ino, |inode| inode.aliases.leased.clone())??;
         let mut names = self.names.borrow_mut();
         let leases = &mut names.directories.get_mut(&dir)?.leases;
         leases.get(&name)?.entry.filter(|entry| entry.ino == ino)?;
@@ -181,7 +211,9 @@ impl Caches {
         inos.sort_unstable();
         inos.dedup();
         for ino in inos {
-            self.with_inode(ino, |inode| inode.aliases.rename(places, exchanges, self.host.now()));
+            self.with_inode(ino, |inode| {
+                inode.aliases.rename(places, exchanges, (self.host.now(), self.now()))
+            });
         }
     }
 }
@@ -208,9 +240,9 @@ mod tests {
             [a, b].into_iter().for_each(|place| aliases.add(place));
             assert!(aliases.has_other_than(a) && aliases.has_other_than(b));
             aliases.remove(a);
-            aliases.rename([b, c], false, START);
+            aliases.rename([b, c], false, (START, Tick::default()));
             assert!(aliases.has_other_than(b) && !aliases.has_other_than(c));
-            aliases.rename([a, c], true, START);
+            aliases.rename([a, c], true, (START, Tick::default()));
             assert!(aliases.has_other_than(c) && !aliases.has_other_than(a));
         });
     }
@@ -220,10 +252,10 @@ mod tests {
         with_places(|[a, b, _]| {
             let mut aliases = Aliases::default();
             aliases.add(a);
-            aliases.rename([a, b], false, START);
+            aliases.rename([a, b], false, (START, Tick::default()));
             assert!(aliases.has_just_left(a, START) && !aliases.has_just_left(b, START));
             assert!(!aliases.has_just_left(a, START + MOVE_MEMORY));
-            aliases.rename([b, b], true, START);
+            aliases.rename([b, b], true, (START, Tick::default()));
             assert!(aliases.has_just_left(b, START));
         });
     }

@@ -7,7 +7,7 @@
 use std::{pin::pin, rc::Rc, time::Duration};
 
 use baton_fuse_proto::request::{Node, Request};
-use baton_fuse_sys::{device::Device, stack::Stack};
+use baton_fuse_sys::{device::Device, pool::Watched, stack::Stack};
 use baton_host::{Either, race};
 use baton_wire::{
     Ino,
@@ -83,6 +83,7 @@ impl Caches {
         for (name, ino) in files_in(&batch) {
             self.nodes.borrow_mut().begin_leaving(ino, (dir, name));
         }
+        let as_of = self.tick();
         let how = if self.features.expire_names { Device::expire_name } else { Device::drop_name };
         async move {
             if batch.is_empty() {
@@ -93,8 +94,10 @@ impl Caches {
                 batch
             };
             let batch = self.name_threads.run(job).await.unwrap_or_default();
-            files_in(&batch)
-                .for_each(|(name, ino)| self.nodes.borrow_mut().end_leaving(ino, (dir, name)));
+            for (name, ino) in files_in(&batch) {
+                self.nodes.borrow_mut().end_leaving(ino, (dir, name));
+                self.with_inode(ino, |inode| inode.aliases.retire((dir, name), Some(as_of)));
+            }
         }
     }
 
@@ -154,6 +157,13 @@ impl Caches {
                 host.sleep(WAKE_MARGIN).await;
             }
         }
+    }
+
+    /// The same for every directory.
+    pub(crate) fn pass_all_locks(&self) -> (Watched, impl Future<Output = Option<()>> + 'static) {
+        let dirs = self.nodes.borrow().directories();
+        self.name_threads
+            .run_watched(move |it| dirs.into_iter().for_each(|dir| _ = it.pass_lock(dir)))
     }
 
     /// The inode that a rename of this name would move in the kernel with a lifetime running.

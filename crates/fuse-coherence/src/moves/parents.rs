@@ -160,11 +160,7 @@ impl Caches {
         if self.places.borrow().is_past_crash {
             return;
         }
-        let dirs = self.nodes.borrow().directories();
-        let passed = self
-            .name_threads
-            .run_watched(move |it| dirs.into_iter().for_each(|dir| _ = it.pass_lock(dir)));
-        self.watch_thread(&[ino], passed).await;
+        self.watch_thread(&[ino], self.pass_all_locks()).await;
         self.places.borrow_mut().is_past_crash = true;
     }
 

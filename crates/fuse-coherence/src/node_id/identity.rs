@@ -81,6 +81,9 @@ impl Caches {
         self.enter_homes();
         if !self.is_spare(node) {
             self.with_inode(attr.ino, |inode| inode.aliases.add(place));
+            if !is_dir && self.has_other_name(attr.ino, place) {
+                self.rename_ids.borrow_mut().note_alias(attr.ino);
+            }
         } else if !is_dir && seeker == Some((UNKNOWN_THREAD, true)) {
             self.with_inode(attr.ino, |inode| inode.aliases.spared_for_hidden(place));
         }

@@ -45,6 +45,9 @@ struct Home {
 struct Seeker {
     /// The files that it found last, with hashes of their names. A name may take two lookups.
     found: [Option<(Ino, u64)>; 2],
+    /// The same with their whole names, which are not handed over.
+    #[serde(skip)]
+    last: [Option<(Ino, Place)>; 2],
     /// The hashes of the last two names that it found, and the ids that it was given for them.
     given: [Option<(u64, Node)>; 2],
     /// It has been sent back to find this file again, which may take this many lookups.
@@ -280,6 +283,7 @@ impl Nodes {
             return self.issue(ino);
         }
         seeker.found = [Some((ino, hash(place))), seeker.found[0]];
+        seeker.last = [Some((ino, (place.0, place.1.clone()))), seeker.last[0].take()];
         Node(ino.0)
     }
 
@@ -304,6 +308,12 @@ impl Nodes {
     pub fn found_by(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
         let mut found = self.seekers.get(&thread)?.found.iter().flatten();
         found.find(|(_, name)| *name == hash(place)).map(|(ino, _)| *ino)
+    }
+
+    /// The name under which the thread last found this file, if that may have been in the same call.
+    pub fn last_found(&self, thread: u32, ino: Ino) -> Option<Place> {
+        let mut last = self.seekers.get(&thread)?.last.iter().flatten();
+        last.find(|(file, _)| *file == ino).map(|(_, place)| place.clone())
     }
 
     /// A thread whose calls we cannot see was not renaming after all. It is to walk its path again,

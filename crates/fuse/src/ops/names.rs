@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_client::Expected;
-use baton_fuse_coherence::{Door, Inode, Lifetimes, Need, Retry};
+use baton_fuse_coherence::{Door, Inode, Lifetimes, Need, Retry, STEP_LIMIT};
 use baton_fuse_proto::{
     abi, convert,
     request::{Node, Op, Request},
@@ -157,9 +157,18 @@ impl Filesystem {
             let is_no_rename = stack.is_none()
                 && is_in_doubt()
                 && Box::pin(self.caches.is_lock_shared(request.node)).await;
+            if !may_wait && stack.as_ref().is_some_and(Stack::is_in_rename) {
+                for (dir, rival) in self.caches.rival_names(request, name, found.ino) {
+                    let for_token = self.client.lookup(self.caches.ino_of(dir), &rival);
+                    let _or_a_spare_id = Box::pin(self.host().timeout(STEP_LIMIT, for_token)).await;
+                }
+            }
             attr = Some(self.tellable(found, since, Need::Reply).await?);
             needs_spare = match stack {
-                Some(stack) => stack.is_in_rename() || may_wait && stack.is_in_unlink(),
+                Some(stack) if may_wait => stack.is_in_rename() || stack.is_in_unlink(),
+                Some(stack) => {
+                    stack.is_in_rename() && !self.caches.lend_own_id(request, name, found.ino)
+                }
                 None => is_in_doubt() && !is_no_rename,
             };
         }
