@@ -1,4 +1,4 @@
-# owed-2: two crossed `rmdir`s take 2 s (open)
+# owed-2: two crossed `rmdir`s take 2 s
 
 **Found by** an outside tester of [names-2's fix](bug-names-2-getcwd-in-a-removed-directory.md) (a model), which caused it.
 
@@ -7,7 +7,11 @@ Both calls took 2 s in 8 rounds of 8, against 10 ms in 0.3.0. Opens in `top` wai
 
 **Cause,** by reading. Each `rmdir` has the parent's lock while it waits for the other mount. That mount needs its own copy of the lock, both to expire the name and to finish its lookup. Each gives up after 2 s.
 
-**No fix has been built.** To stop waiting once the lookup has been answered would not do while the name has a lifetime. To undo names-2's fix would bring back a wrong answer.
-Removals could take turns, as moves do (`ops/turns.rs`).
+**Fix.** Neither step needs the lock. Opening the directory by its id ends its name's lifetime, and a lookup drops a false name before it locks the parent.
+So the mount answers once the descriptor's link in `/proc` reads as deleted, and lets the lookup finish by itself (`look_up_removed` in `moves/places.rs`).
 
-It has no test.
+Removals could have taken turns, as moves do. That would spend the call's one `ESTALE`, and was not built.
+
+**Cost.** One `open_by_handle_at` on each mount that has the directory.
+
+**Test.** `coherence`: `places::two_mounts_that_remove_each_others_working_directories_do_not_wait_for_each_other`. All ten of its rounds were slow before.

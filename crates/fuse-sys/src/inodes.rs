@@ -3,6 +3,7 @@
 use std::{
     io,
     os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd},
+    path::PathBuf,
 };
 
 use baton_fuse_proto::{
@@ -71,6 +72,11 @@ pub fn held(inode: BorrowedFd) -> Option<abi::Attr> {
         block_size: it.stx_blksize,
         flags: 0,
     })
+}
+
+/// Where the kernel has the inode. It adds " (deleted)" to a name that it has dropped. This sends no request.
+pub fn path(inode: BorrowedFd) -> Option<PathBuf> {
+    std::fs::read_link(format!("/proc/self/fd/{}", inode.as_raw_fd())).ok()
 }
 
 /// Has the kernel ask for the attributes, unless they have a lifetime running.

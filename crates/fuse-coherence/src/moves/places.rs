@@ -5,10 +5,10 @@
 //! moves it, and is *followed* until the kernel has that id under the new name. Meanwhile programs that
 //! look for it are given spare ids, since their lookups hold a lock that the move may need.
 
-use std::{pin::pin, rc::Rc, time::Duration};
+use std::{os::fd::AsFd, path::PathBuf, pin::pin, rc::Rc, time::Duration};
 
 use baton_fuse_proto::request::{Node, Request};
-use baton_fuse_sys::{pool::Watched, stack};
+use baton_fuse_sys::{inodes, pool::Watched, stack};
 use baton_host::{Map, Signal, Time, race};
 use baton_wire::{
     Ino,
@@ -21,6 +21,7 @@ use crate::{Caches, node_id::nodes};
 
 /// How often a following that takes long is looked at, to see what it is waiting for.
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Places {
@@ -221,6 +222,21 @@ impl Caches {
         followed.extend(next.map(|it| (ino, placed(it))));
         changed.notify();
         next.is_none()
+    }
+
+    /// Looks a removed directory's path up, and ends once the kernel has dropped its name, or the lookup is over.
+    ///
+    /// That needs no lock, which an `rmdir` here may have while it waits for the remover's mount. To open the
+    /// directory by its id ends the name's lifetime, and a lookup drops a false name before it locks the parent.
+    pub async fn look_up_removed(&self, ino: Ino, path: PathBuf) {
+        let dir = self.door.open_inode(self.own_node(ino));
+        let is_dropped = |shown: PathBuf| shown.file_name() != path.file_name();
+        let dropped = async {
+            while !dir.as_ref().and_then(|it| inodes::path(it.as_fd())).is_some_and(is_dropped) {
+                self.host.sleep(LOOK_EVERY).await;
+            }
+        };
+        race(self.watch_thread(&[ino], self.door.look_up(path.clone())), dropped).await;
     }
 
     /// Drops the name that a removed directory has in a removed parent.

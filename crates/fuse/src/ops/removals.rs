@@ -33,8 +33,7 @@ impl Filesystem {
         race(self.client.stat(ino), Box::pin(ask_for_tokens)).await.into_inner()
     }
 
-    /// An `rmdir` here may have the parent's lock, and be waiting for the remover's mount in the same way.
-    /// So the remover waits long only for the sake of a program that works in the directory.
+    /// The remover waits long only for the sake of a program that works in the directory.
     pub(super) async fn push_removal(&self, ino: Ino) {
         self.caches.follow_anew(ino);
         let unused = async {
@@ -60,7 +59,7 @@ impl Filesystem {
             match caches.unheld(ino, self.steps_to(caches.ino_of(parent))).await {
                 Ok(Some(steps)) => {
                     let path = path_along(&steps).join(OsStr::from_bytes(&name.0));
-                    caches.watch_thread(&[ino], caches.door.look_up(path)).await;
+                    caches.look_up_removed(ino, path).await;
                 }
                 Ok(None) => {}
                 // No path leads to the parent, so no other directory can have got the name.
