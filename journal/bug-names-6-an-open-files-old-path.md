@@ -1,4 +1,4 @@
-# names-6: `/proc/self/fd` gives a renamed file's old path (open)
+# names-6: `/proc/self/fd` gives a renamed file's old path
 
 **Found by** an outside tester of names (a model).
 
@@ -6,6 +6,18 @@
 
 **Cause.** The link reads the kernel's own tree. A lookup moves a directory there, but gives a file a second name, so only directories' moves are followed.
 
-**No fix has been tried.** It would take a push for each rename of an open file, and on each mount a rename for the kernel alone, as `ops/exchanges.rs` makes. That needs both parents' locks.
+**Fix.** The renamer pushes both names to the mounts that may have the file open: its watchers, and those with its token. Each has a thread make the same rename for its kernel alone (`ops/open_paths.rs`, `moves/files.rs`). It needs level 8.
 
-**Test.** `coherence`: `places::an_open_files_path_follows_a_rename_by_another_mount`, which is expected to fail.
+A push to every mount, as for directories, would make each rename of an old file wait for any silent node, so it was not built. The first version missed a move into a directory that the kernel had never seen.
+
+**Cost.** Nothing if the rename's answer shows that no other mount has the file. Otherwise a round trip, and a push to each that has. With one such mount, a rename took 14 to 18 ms in a development build on a busy machine.
+
+**Tests.** `coherence`: `places::an_open_files_path_follows_a_rename_by_another_mount`, which failed before, and the two others with `open_files` in their names.
+
+## What is left
+
+By reading:
+
+- A lookup of either name between the commit and the push comes first. The kernel drops the old name for it, and cannot give a file's dropped name back.
+- The renamer waits for a kept lock for 2 s, and for 10 ms if the other mount is announcing a rename itself. The path then follows once the lock is free.
+- A mount that is out of touch misses the push. Nor is one told that has only an `O_PATH` descriptor, or a special file.

@@ -75,7 +75,7 @@ pub use hold::Hold;
 pub use holes::Sought;
 pub use kernel::{Kernel, NoKernel};
 pub use listing::Listing;
-pub use names::Expected;
+pub use names::{Expected, Renamed};
 pub use pieces::Piece;
 pub use session::Contact;
 pub use watch::{REFRESHES_MAX, Unsettled};

@@ -25,6 +25,15 @@ pub struct Expected {
     pub cached: [Option<Ino>; 2],
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Renamed {
+    pub moved: Entry,
+    /// What had the new name.
+    pub other: Option<Entry>,
+    /// Another mount may have `moved` open.
+    pub is_watched: bool,
+}
+
 impl Client {
     /// Until when the kernel may keep this meaning of a name. Ask with no await before the reply.
     pub fn trust_name(&self, dir: Ino, name: &Name, ino: Option<Ino>) -> Option<Time> {
@@ -137,7 +146,7 @@ impl Client {
         mode: RenameMode,
         Expected { victim, cached }: Expected,
         caller: Caller,
-    ) -> Result<(Entry, Option<Entry>)> {
+    ) -> Result<Renamed> {
         if dir != to_dir {
             Box::pin(self.commit_before_move(dir, name)).await?;
             if mode == RenameMode::Exchange {
@@ -166,7 +175,11 @@ impl Client {
         place.map(|place| self.0.renames.borrow_mut().swap_remove(place));
         let answer = answer?;
         match answer.outcome.clone()? {
-            Detail::Renamed { moved, other } => Ok((moved, other)),
+            Detail::Renamed { moved, other } => {
+                let view = answer.facts.views.iter().find(|it| it.attr.ino == moved.ino);
+                let is_watched = view.is_none_or(|it| it.is_watched && !it.is_private);
+                Ok(Renamed { moved, other, is_watched })
+            }
             _ => Err(unexpected(&answer)),
         }
     }

@@ -1,4 +1,4 @@
-//! Keeping up to date what kernels use without asking: owners, and the paths of working directories.
+//! Keeping up to date what kernels use without asking: owners, and the paths of working directories and open files.
 
 use baton_wire::{
     Ino,
@@ -15,9 +15,9 @@ impl Client {
     /// stands. For a place, each mount knows when it must not be waited for. For an owner we give up in
     /// time: a mount may need a lock that its own change holds while it waits for us in the same way.
     pub async fn push(&self, ino: Ino, what: Lasting) {
-        let pushed = self.ask(ino.shard(), Query::Push { ino, what });
+        let pushed = self.ask(ino.shard(), Query::Push { ino, what: what.clone() });
         match what {
-            Lasting::Place | Lasting::Settled { .. } => drop(pushed.await),
+            Lasting::Place | Lasting::Settled { .. } | Lasting::Renamed(_) => drop(pushed.await),
             Lasting::Owner | Lasting::Moving { .. } => {
                 drop(self.0.host.timeout(PUSH_LIMIT, pushed).await)
             }

@@ -86,6 +86,7 @@ pub struct Caches {
     nodes: RefCell<node_id::nodes::Nodes>,
     moves: RefCell<Map<Node, moves::parents::Move>>,
     exchanges: RefCell<Map<Node, moves::exchanges::Side>>,
+    file_renames: RefCell<Map<Ino, [moves::files::Side; 2]>>,
     places: RefCell<moves::places::Places>,
     may_have_missed_moves: Cell<bool>,
     /// The hashes of both names of each rename of ours that is under way.
@@ -151,6 +152,7 @@ impl Caches {
             nodes: RefCell::default(),
             moves: RefCell::default(),
             exchanges: RefCell::default(),
+            file_renames: RefCell::default(),
             places: RefCell::default(),
             may_have_missed_moves: Cell::default(),
             renames: RefCell::default(),

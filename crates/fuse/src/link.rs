@@ -147,6 +147,9 @@ impl Kernel for Link {
                 (Some(filesystem), Lasting::Settled { notice }) => {
                     filesystem.settle_notice(notice, ino).await;
                 }
+                (Some(filesystem), Lasting::Renamed(rename)) => {
+                    filesystem.push_name(ino, *rename).await
+                }
                 (None, _) => {}
             }
         })

@@ -24,6 +24,7 @@ mod mappings;
 mod meter;
 mod names;
 mod notices;
+mod open_paths;
 mod orphans;
 mod owner;
 mod parents;
@@ -90,6 +91,7 @@ pub struct Filesystem {
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
+    open_paths: open_paths::OpenPaths,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
     cached_writes: cached_writes::CachedWrites,
@@ -141,6 +143,7 @@ impl Filesystem {
             gatekeeper,
             movers: Rc::default(),
             turns: turns::Turns::default(),
+            open_paths: open_paths::OpenPaths::default(),
             refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),
             cached_writes: cached_writes::CachedWrites::default(),
@@ -217,6 +220,7 @@ impl Filesystem {
                 caches.guard_only(|ino| filesystem.is_read_under_lost_lock(ino));
                 filesystem.tend_witness().await;
                 filesystem.forget_held_pages();
+                filesystem.forget_closed_paths();
                 filesystem.refusals.sweep(caches.host.now());
                 filesystem.turns.retain(|thread| filesystem.refusals.may_be_last_try(thread));
                 caches.prune(filesystem.client.files_max());

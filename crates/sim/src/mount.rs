@@ -263,7 +263,8 @@ impl Mount {
                     Default::default(),
                     Caller::default(),
                 )
-                .await;
+                .await
+                .map(|it| (it.moved, it.other));
             let moves = outcome.ok().map(|(moved, other)| {
                 let other = other.map(|other| other.ino);
                 [from.0, to.0, moved.ino]

@@ -126,7 +126,7 @@ pub enum Refreshed {
 }
 
 /// Something that a kernel keeps of an inode with no lifetime, and uses without asking.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lasting {
     /// A directory's name and parent, for `getcwd`.
     Place,
@@ -136,6 +136,18 @@ pub enum Lasting {
     Moving { notice: u64, to: Ino },
     /// The place, once the move of that notice has been made or refused.
     Settled { notice: u64 },
+    /// From level 8: an open file's name, for its links in `/proc`.
+    Renamed(Box<FileRename>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileRename {
+    /// Tells a repeated push from another rename of the same names.
+    pub number: u64,
+    /// The file's old name and its new one.
+    pub names: [(Ino, Name); 2],
+    /// The file that an exchange has moved the other way.
+    pub swapped: Option<Ino>,
 }
 
 /// A notice's number is its mover's rank, shifted by this. Of two that wait for each other, the lower goes first.

@@ -26,7 +26,9 @@ use rustix::fs::{
 
 use crate::{
     common::{
-        Cluster, load,
+        Cluster,
+        jam::path_of,
+        load,
         signals::signal,
         starved::{Starved, restart_with_mock_proc},
         within,
@@ -260,7 +262,69 @@ fn a_working_directory_follows_a_move_into_a_directory_that_another_mount_covers
     assert_eq!(shown, Path::new("final/shot"));
 }
 
-/// An open bug: only directories' moves are followed.
+#[test]
+fn open_files_paths_follow_moves_exchanges_and_replacements_by_other_mounts() {
+    let cluster = Cluster::up();
+    for round in 0..8 {
+        let [here, there] = directory(&cluster, round);
+        ["wip", "final"].iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
+        let files = ["wip/a", "wip/b"].map(|name| {
+            fs::write(there.join(name), name).and_then(|()| File::open(here.join(name))).unwrap()
+        });
+        for (from, to, how, paths) in [
+            ("wip/a", "final/a", RenameFlags::empty(), ["final/a", "wip/b"]),
+            ("final/a", "wip/b", RenameFlags::EXCHANGE, ["wip/b", "final/a"]),
+            ("wip/b", "final/a", RenameFlags::empty(), ["final/a", "final/a (deleted)"]),
+        ] {
+            renameat_with(CWD, there.join(from), CWD, there.join(to), how).unwrap();
+            assert_eq!(files.each_ref().map(path_of), paths.map(|it| here.join(it)));
+            assert_eq!(fs::read_to_string(here.join(paths[0])).unwrap(), "wip/a");
+        }
+        assert_eq!(fs::read_dir(there.join("wip")).unwrap().count(), 0);
+    }
+}
+
+/// Each rename has the lock that its own kernel needs to follow the other.
+#[test]
+fn two_mounts_that_rename_each_others_open_files_at_once_are_both_followed() {
+    let cluster = Cluster::up();
+    let (tops, start) = (directory(&cluster, 0), Barrier::new(2));
+    let rename_often = |side: usize| {
+        let at = |top: usize, turn| tops[top].join(format!("{side}-{turn}"));
+        fs::write(at(side, 0), "").unwrap();
+        let file = File::open(at(1 - side, 0)).unwrap();
+        start.wait();
+        (0..20).for_each(|turn| fs::rename(at(side, turn), at(side, turn + 1)).unwrap());
+        within(Duration::from_secs(20), || (path_of(&file) == at(1 - side, 20)).then_some(()));
+    };
+    thread::scope(|scope| drop((scope.spawn(|| rename_often(1)), rename_often(0))));
+}
+
+#[test]
+fn two_mounts_that_remove_each_others_working_directories_do_not_wait_for_each_other() {
+    const ROUNDS: usize = 10;
+    let cluster = Cluster::up();
+    let (tops, start) = (directory(&cluster, 0), Barrier::new(2));
+    let remove = |side: usize, round| {
+        let name = format!("{side}-{round}");
+        fs::create_dir(tops[side].join(&name)).unwrap();
+        let idler = Program::within(&tops[1 - side].join(&name));
+        start.wait();
+        let began = Instant::now();
+        fs::remove_dir(tops[side].join(&name)).unwrap();
+        assert_eq!(idler.path(&tops[1 - side]), Path::new(&format!("{name} (deleted)")));
+        began.elapsed()
+    };
+    let is_quick = |round: &usize| {
+        thread::scope(|scope| {
+            let other = scope.spawn(|| remove(1, *round));
+            remove(0, *round).max(other.join().unwrap()) < PUSH_LIMIT
+        })
+    };
+    let quick = (0..ROUNDS).filter(is_quick).count();
+    assert!(quick > ROUNDS / 2, "{quick} were");
+}
+
 #[test]
 fn an_open_files_path_follows_a_rename_by_another_mount() {
     let cluster = Cluster::up();

@@ -82,7 +82,11 @@ impl Aliases {
     }
 
     pub fn may_have(&self, place: (Node, &Name)) -> bool {
-        self.has_more || self.known.contains(&Some(hash(place)))
+        self.has_more || self.has(place)
+    }
+
+    pub fn has(&self, place: (Node, &Name)) -> bool {
+        self.known.contains(&Some(hash(place)))
     }
 
     pub fn lease(&mut self, (dir, name): (Node, &Name), now: Tick) {

@@ -12,6 +12,7 @@ use baton_wire::{
     timing::PUSH_LIMIT,
 };
 use futures::future::join_all;
+use rustix::fs::RenameFlags;
 
 use crate::{Caches, Outcome, node_id::nodes::Place};
 
@@ -44,7 +45,8 @@ impl Caches {
         let side = |(dir, place)| (dir, Side { pair, place, stage: Stage::Sought });
         self.exchanges.borrow_mut().extend(sides.clone().map(side));
         let inos = sides.each_ref().map(|(dir, _)| self.ino_of(*dir));
-        self.watch_thread(&inos, self.door.exchange(pair, [from, to])).await;
+        self.watch_thread(&inos, self.door.rename_alone(pair, [from, to], RenameFlags::EXCHANGE))
+            .await;
         match sides.each_ref().map(|(dir, _)| Some(self.exchanges.borrow_mut().remove(dir)?.stage))
         {
             [Some(Stage::Exchanged), _] => Outcome::Moved,
@@ -55,13 +57,10 @@ impl Caches {
     /// The directory that this thread is to take from that place, if the kernel still has it there.
     fn side_at(&self, thread: u32, (parent, name): (Node, &Name)) -> Option<(Node, Stage)> {
         let (sides, place) = (self.exchanges.borrow(), (parent, name.clone()));
-        let is_meant = |it: &Side| it.place == place && self.door.is_exchanging(thread, it.pair);
+        let is_meant =
+            |it: &Side| it.place == place && self.door.renamed_by(thread) == Some(it.pair);
         let (dir, side) = sides.iter().find(|(_, it)| is_meant(it))?;
         (self.place_of(*dir) == Some(place)).then_some((*dir, side.stage))
-    }
-
-    pub fn is_exchanging(&self, thread: u32) -> bool {
-        self.exchanges.borrow().values().any(|it| self.door.is_exchanging(thread, it.pair))
     }
 
     fn set_stage(&self, dir: Node, stage: Stage) {
@@ -113,6 +112,6 @@ impl Caches {
     /// Whether this walk must wait for an exchange in its directory, even if it is one of our own.
     pub(crate) fn meets_exchange(&self, request: &Request) -> bool {
         let bars = |it: &Side| it.place.0 == request.node && it.stage >= Stage::Locked;
-        self.exchanges.borrow().values().any(bars) && !self.is_exchanging(request.pid)
+        self.exchanges.borrow().values().any(bars) && self.door.renamed_by(request.pid).is_none()
     }
 }

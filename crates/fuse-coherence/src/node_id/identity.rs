@@ -44,6 +44,7 @@ impl Caches {
         attr: &Attr,
         seeker: Option<(u32, bool)>,
     ) -> Node {
+        self.call_off_renames_of(place);
         let before = self.own_node(attr.ino);
         let is_dir = attr.kind == Kind::Dir;
         let is_arriving = is_dir && self.is_arriving(attr.ino, place);
@@ -179,6 +180,7 @@ impl Caches {
         swapped: Option<Entry>,
     ) {
         [from, to].into_iter().for_each(|place| self.overtake_arrivals(place));
+        [from, to].into_iter().for_each(|place| self.call_off_renames_of(place));
         let had_directory = [from, to].map(|place| self.may_have_directory(request.pid, place));
         let concerned = {
             let (mut nodes, dirs) = (self.nodes.borrow_mut(), [from.0, to.0]);

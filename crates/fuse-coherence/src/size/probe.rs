@@ -75,7 +75,7 @@ struct Way {
     bringers: Map<u32, Node>,
     /// The threads that walk only to give a directory back its name.
     restorers: Set<u32>,
-    /// The threads that are exchanging two directories, and the first of those.
+    /// The threads that are renaming for the kernel alone, and what their first names mean.
     exchangers: Map<u32, Node>,
     /// The threads that are asking for attributes: why, and of which inode.
     errands: Map<u32, (Errand, Arc<OwnedFd>)>,
@@ -319,17 +319,17 @@ impl Door {
         lock(&self.way).bringers.get(&thread) == Some(&dir)
     }
 
-    /// Exchanges two names, each given with its directory's path. The first means `dir`.
-    pub fn exchange(
+    /// Renames for the kernel alone. Each name is given with its directory's path, and the first means `dir`.
+    pub fn rename_alone(
         &self,
         dir: Node,
         [from, to]: [(PathBuf, Name); 2],
+        how: RenameFlags,
     ) -> (Watched, impl Future<Output = bool> + 'static) {
         let mountpoint = self.mountpoint.clone();
         self.run_watched(&self.exchangers, move |held, way| {
             let (old, new) = as_visitor(way, || held.walk(&from.0).zip(held.walk(&to.0)))?;
             let exchange = || {
-                let how = RenameFlags::EXCHANGE;
                 lock(way).exchangers.insert(this_thread(), dir);
                 let outcome = rustix::fs::renameat_with(&old, &*from.1.0, &new, &*to.1.0, how);
                 lock(way).exchangers.remove(&this_thread());
@@ -345,8 +345,8 @@ impl Door {
         })
     }
 
-    pub fn is_exchanging(&self, thread: u32, dir: Node) -> bool {
-        lock(&self.way).exchangers.get(&thread) == Some(&dir)
+    pub fn renamed_by(&self, thread: u32) -> Option<Node> {
+        lock(&self.way).exchangers.get(&thread).copied()
     }
 
     /// It goes by the thread's name, since that may be left over from a daemon that has crashed.

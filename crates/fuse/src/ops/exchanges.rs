@@ -50,10 +50,14 @@ impl Filesystem {
         Ok(is_free.then_some(Outcome::Refused))
     }
 
-    /// Whether the request is part of an exchange by a thread of ours, or of a daemon that has crashed.
+    /// Whether the request is part of a rename by a thread of ours, or of a daemon that has crashed.
     pub(super) fn is_for_kernel_alone(&self, request: &Request, op: &Op) -> bool {
         match op {
-            Op::Lookup(_) => self.caches.is_exchanging(request.pid),
+            Op::Lookup(_) | Op::Rename(..)
+                if self.caches.door.renamed_by(request.pid).is_some() =>
+            {
+                true
+            }
             Op::Rename(args, ..) if args.flags == libc::RENAME_EXCHANGE => {
                 self.caches.door.is_thread(request.pid) || Door::is_exchanger(request.pid)
             }
@@ -63,6 +67,9 @@ impl Filesystem {
 
     pub(super) async fn serve_exchange(&self, request: &Request, op: Op) -> Result {
         match op {
+            op if self.caches.repeats_rename(request.pid) => {
+                self.serve_file_rename(request, op).await
+            }
             Op::Lookup(name) => {
                 let (dir, attr) = self.caches.show_side(request, &name)?;
                 self.answer_with_id(request, dir, &attr)

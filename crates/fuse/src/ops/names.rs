@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_client::Expected;
+use baton_client::{Expected, Renamed};
 use baton_fuse_coherence::{Door, Inode, Lifetimes, Need, Retry, STEP_LIMIT};
 use baton_fuse_proto::{
     abi, convert,
@@ -406,7 +406,7 @@ impl Filesystem {
         } else {
             self.refusals.end_call(request.pid);
         }
-        let (moved, other) = renamed?;
+        let renamed @ Renamed { moved, other, .. } = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         // With no await since the answer: a recall of the new name must find the lifetime that moves there.
         let entries = [moved].into_iter().chain(other).map(|entry| entry.ino);
@@ -431,6 +431,7 @@ impl Filesystem {
                 self.announce_move(&[replaced.ino]).await;
             }
         }
+        self.announce_rename(places, renamed, swapped).await;
         self.caches.show_changes(&[request.node, to_dir]).await;
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;

@@ -109,9 +109,9 @@ impl Acquaintances {
         }
     }
 
-    fn note_push(&mut self, ino: Ino, what: Lasting, now: Time) {
-        self.notices.retain(|it| it.until > now && what != Lasting::Settled { notice: it.number });
-        if let Lasting::Moving { notice: number, to } = what
+    fn note_push(&mut self, ino: Ino, what: &Lasting, now: Time) {
+        self.notices.retain(|it| it.until > now && *what != Lasting::Settled { notice: it.number });
+        if let Lasting::Moving { notice: number, to } = *what
             && self.dirs.knows_all_of(ino)
             && self.notices.iter().all(|it| it.number != number)
         {
@@ -177,12 +177,13 @@ impl Leader {
             let batch = self.acquaintances.borrow().next_batch;
             self.owner_pushes.join_or_start(self, batch, leader.push_owners(batch)).await?;
         } else {
+            let key = (asker, ino, what.clone());
             let work = async move {
-                leader.acquaintances.borrow_mut().note_push(ino, what, leader.host().now());
+                leader.acquaintances.borrow_mut().note_push(ino, &what, leader.host().now());
                 leader.push_to_all([(ino, asker.node)].into(), what).await;
                 Ok(())
             };
-            self.pushes.join_or_start(self, (asker, ino, what), work).await?;
+            self.pushes.join_or_start(self, key, work).await?;
         }
         Ok(Detail::Done)
     }
@@ -200,8 +201,8 @@ impl Leader {
     async fn push_to_all(self: &Rc<Self>, changes: BTreeSet<(Ino, NodeId)>, what: Lasting) {
         let mut news = BTreeMap::<_, Vec<_>>::new();
         for (ino, author) in changes {
-            for node in self.audience(ino).into_iter().filter(|node| *node != author) {
-                news.entry(node).or_default().push((ino, what));
+            for node in self.audience(ino, &what).into_iter().filter(|node| *node != author) {
+                news.entry(node).or_default().push((ino, what.clone()));
             }
         }
         let start = |(node, list)| {
@@ -216,12 +217,17 @@ impl Leader {
         join_all(news.into_iter().map(start)).await;
     }
 
-    fn audience(&self, ino: Ino) -> Vec<NodeId> {
+    fn audience(&self, ino: Ino, what: &Lasting) -> Vec<NodeId> {
+        let openers = matches!(what, Lasting::Renamed(_)).then(|| self.openers(ino)).flatten();
         let (known, map) = (self.acquaintances.borrow(), self.map.get());
         // The notice of a directory that has gone must still be settled.
         let met = known.meetings(self.records().inode(ino).map_or(Kind::Dir, |it| it.attr.kind));
         let alive = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
-        alive.map(|(node, _)| *node).filter(|node| met.may_have(ino, *node)).collect()
+        let cares = |node: &NodeId| openers.as_ref().is_none_or(|it| it.contains(node));
+        alive
+            .map(|(node, _)| *node)
+            .filter(|node| met.may_have(ino, *node) && cares(node))
+            .collect()
     }
 
     /// Ends once a node counts as silent and its mount is out of touch: only its disk may be of no use.

@@ -80,7 +80,7 @@ impl<K, T> Default for Flights<K, T> {
     }
 }
 
-impl<K: Copy + Hash + Eq + 'static, T: Clone + 'static> Flights<K, T> {
+impl<K: Clone + Hash + Eq + 'static, T: Clone + 'static> Flights<K, T> {
     /// Gives the result of the work under way for this key, or else of `work`.
     pub fn join_or_start<F>(
         &self,
@@ -94,8 +94,8 @@ impl<K: Copy + Hash + Eq + 'static, T: Clone + 'static> Flights<K, T> {
         let mut flights = self.0.borrow_mut();
         if !flights.contains_key(&key) && flights.len() < FLIGHTS_MAX {
             let (sender, receiver) = oneshot::channel();
-            flights.insert(key, receiver.shared());
-            let flights = self.0.clone();
+            flights.insert(key.clone(), receiver.shared());
+            let (flights, key) = (self.0.clone(), key.clone());
             leader.spawn(async move {
                 let result = work.await;
                 flights.borrow_mut().remove(&key);

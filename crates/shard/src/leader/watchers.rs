@@ -138,6 +138,15 @@ impl Leader {
         }
     }
 
+    /// The mounts that may have the file open, if they are known.
+    pub(super) fn openers(&self, ino: Ino) -> Option<Set<NodeId>> {
+        let (watches, tokens) = (self.watchers.watches.borrow(), self.tokens.borrow());
+        let (watchers, token) =
+            (watches.range(keys_of(ino)).map(|(key, _)| key.1), Token::Inode(ino));
+        let sessions = watchers.chain(tokens.holders_of(&token));
+        self.knows_watchers(ino).then(|| sessions.map(|it| it.node).collect())
+    }
+
     /// The other sessions that watch the file, and may be showing less than this version.
     fn watchers_before(&self, ino: Ino, asker: SessionId, version: u64) -> Vec<SessionId> {
         let watches = self.watchers.watches.borrow();

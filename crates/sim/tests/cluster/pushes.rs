@@ -166,11 +166,12 @@ fn a_mount_that_meets_a_young_directory_after_notice_of_its_move_is_given_the_no
         s.world.sleep(MINUTE).await;
         let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
         let notice = Lasting::Moving { notice: 1, to: ROOT };
-        assert!(!is_told_of(s, A, dir, notice).await);
+        assert!(!is_told_of(s, A, dir, notice.clone()).await);
         let is_told = Rc::new(Cell::new(false));
         let note = is_told.clone();
         s.world.set_filter(move |packet| {
-            let is_notice = packet.request::<Push>().is_some_and(|it| it.0 == [(dir, notice)]);
+            let is_notice =
+                packet.request::<Push>().is_some_and(|it| it.0 == [(dir, notice.clone())]);
             note.update(|it| it || is_notice && packet.to.node == A);
             Verdict::Pass
         });
