@@ -1,4 +1,4 @@
-# programs-9: `baton warm` succeeds and leaves the disk cache empty (open)
+# programs-9: `baton warm` succeeds and leaves the disk cache empty
 
 **Found by** an outside tester of real programs (a model).
 
@@ -10,6 +10,6 @@ Waiting 70 s before `warm` makes no difference. If the workstation has not read 
 **Cause,** by reading. Only a fetch offers blocks to the disk, and a hit in memory does not (`chunks/src/lib.rs`). For up to a minute the index also lists the deleted blocks (`chunks/src/disk_cache.rs`).
 With no deletion, it should likewise miss blocks that are in memory and that the disk cache skipped.
 
-**Not fixed yet.** The fix to try: while warming, offer hits in memory too, and first drop the segments whose files are gone.
+**Fix.** While a node is being warmed, each piece that is read is offered to the disk, wherever it came from (`DiskCache::ensure`). The index is first compared with the directory.
 
-**Test.** `restart`: `warming_fills_a_disk_cache_whose_files_have_been_deleted`, which is expected to fail.
+**Test.** `restart`: `warming_fills_a_disk_cache_whose_files_have_been_deleted`.

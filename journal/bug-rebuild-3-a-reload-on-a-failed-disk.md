@@ -1,4 +1,4 @@
-# rebuild-3: a reload on a failed disk ends a working mount (open)
+# rebuild-3: a reload on a failed disk ends a working mount
 
 **Found by** an outside tester of rebuilds and failing disks (a model).
 
@@ -8,6 +8,7 @@
 
 **Cause.** `probe_disk` (`baton/src/node/ending.rs`) ignores errors, and `DataDir::vet` (`os/src/disk.rs`) passes a directory that it cannot look at. But the successor and each stand-in must lock it (`occupy`, `baton/src/node.rs`), and exit.
 
-**Not fixed yet.** The fix to try: if locking gives an I/O error, start with `NoDisk` and stand aside, as for a foreign disk. That would cover restarts and crashes too. At least refuse the reload.
+**Fix.** A node that mounts starts with no disk if its data directory gives an I/O error, and stands aside as it does on a foreign disk (`take_disk`). That covers restarts and crashes too.
+`baton reload` then exits with "the node has restarted, but does not store". Refusing the reload was the other option, but would have left those two.
 
-**Test.** `shortages`: `disks::a_mount_outlasts_a_reload_on_a_disk_that_has_failed`, which is expected to fail.
+**Test.** `shortages`: `disks::a_mount_outlasts_a_reload_on_a_disk_that_has_failed`.

@@ -1,4 +1,4 @@
-# upgrade-7: a workstation never mounts again once its seeds are retired (open)
+# upgrade-7: a workstation never mounts again once its seeds are retired
 
 **Found by** an outside tester of the operator's tools (a model).
 
@@ -8,6 +8,9 @@
 
 **Cause.** `baton/src/enrol/desk.rs` picks the seeds once: at most the ten lowest-numbered storage nodes. A workstation stores no later map (`rpc/src/council.rs`).
 
-**Not fixed yet.** The fix to try: keep the last council's addresses in the data directory, and log that no seed answers.
+**Fix.** A workstation notes the council's seats in `seeds`, in its data directory, whenever they change, and asks those first at its next start (`rpc/src/seeds.rs`).
+They are only hints, since each node must show its certificate. A mount that has had no map for 15 s logs whom it has asked, and what to do.
 
-**Test.** `members`: `a_workstation_mounts_again_after_all_the_nodes_of_its_first_day_have_been_retired`, which is expected to fail.
+**What is left.** A workstation that was off while every node that it knew was retired cannot know where to ask. Its log says so.
+
+**Test.** `members`: `a_workstation_mounts_again_after_all_the_nodes_of_its_first_day_have_been_retired`.

@@ -211,7 +211,8 @@ impl Config {
         self.seeds.iter().map(|(node, endpoint)| (NodeId(*node), endpoint.to_string())).collect()
     }
 
-    /// A storage node's own agent remembers the council, even once all the seeds have been retired.
+    /// All the seeds may have been retired. A storage node's own agent remembers the council, and a
+    /// workstation has a note of it. An address in the settings outweighs the note's.
     pub fn seeds_for(&self, Identity { node, rights }: Identity) -> Vec<Seed> {
         let mut seeds = self.seeds();
         let is_node =
@@ -220,6 +221,9 @@ impl Config {
             // A machine that has been reinstalled may be listed under its former number.
             seeds.retain(|seed| seed.0 != node && seed.1 != self.endpoint.as_str());
             seeds.insert(0, (node, self.endpoint.to_string()));
+        } else if let Ok(note) = fs::read_to_string(self.data_dir.join(baton_rpc::seeds::FILE)) {
+            let noted = baton_rpc::seeds::parse(&note);
+            seeds.splice(..0, noted.filter(|(node, _)| !self.seeds.contains_key(&node.0)));
         }
         seeds
     }

@@ -12,9 +12,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use baton_wire::Level;
-use rustix::{net::sockopt::socket_peercred, process::geteuid};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -72,18 +71,10 @@ pub fn ask_until<E: Enquiry, T>(
 
 fn find_node(target: &Target) -> Result<Option<UnixStream>> {
     for config in target.node_configs() {
-        let node = match baton_os::connect_within(&socket_name(&config)?, CONNECT_LIMIT) {
-            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => continue,
-            node => node.context("cannot reach this machine's node")?,
-        };
-        // Anyone can take an abstract name while it is free.
-        let peer = socket_peercred(&node)?;
-        ensure!(
-            peer.uid.is_root() || peer.uid == geteuid(),
-            "user {} has the node's socket, and is not believed; `ss -xlp` shows the process",
-            peer.uid.as_raw()
-        );
-        return Ok(Some(node));
+        match baton_os::local::connect_within(&socket_name(&config)?, None, CONNECT_LIMIT) {
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}
+            node => return node.map(Some).context("cannot reach this machine's node"),
+        }
     }
     Ok(None)
 }

@@ -125,7 +125,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let config = args.settings.apply_to(&text)?;
     let credentials = config.load_credentials()?;
     if let Some(account) = &args.could_succeed {
-        DataDir::vet(&config.data_dir).with_context(|| cannot_use(&config))?;
+        match DataDir::vet(&config.data_dir) {
+            Err(error) if can_do_without_disk(&config, &error) => {}
+            vetted => vetted.with_context(|| cannot_use(&config))?,
+        }
         return successor::vet_self(&config, &credentials, account);
     }
     logging::start_for_daemon();
@@ -229,7 +232,7 @@ pub fn cluster_name(authority: &str) -> u64 {
 
 struct Tenancy {
     cluster: u64,
-    /// Why the data directory is not this node's. The machine then has no disk, so that not even
+    /// Why the data directory cannot be used. The machine then has no disk, so that not even
     /// the mount's cache touches it.
     refusal: Option<baton_council::Error>,
     /// The storage roles will shut release 0.1.0 out of the disk.
@@ -248,15 +251,12 @@ fn occupy(
             .as_ref()
             .is_some_and(|it| it.local_addr().is_ok_and(|at| at == config.listen));
     let attempt = || {
-        let disk = DataDir::lock(&config.data_dir).with_context(|| cannot_use(config))?;
-        let (identity, cluster) = (credentials.identity()?, cluster_name(&credentials.authority));
-        let refusal = baton_council::check_owner(&disk, cluster, identity.node).err();
-        let is_upgrade = identity.rights == Rights::Storage
-            && baton_council::check_format(&disk)
-                .with_context(|| format!("cannot use {}", config.data_dir.display()))?
-                < Level::FIRST;
+        let (disk, tenancy) = take_disk(config, credentials)?;
+        if tenancy.refusal.is_some() && !is_stand_in {
+            // Neither of us has the directory's lock, which would show that one is running.
+            control::displace_stand_in(credentials);
+        }
         let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
-        let disk: Arc<dyn Disk> = if refusal.is_some() { Arc::new(NoDisk) } else { Arc::new(disk) };
         let machine = Machine::new(credentials, source, disk)?;
         let listener = match had_port {
             true => {
@@ -265,7 +265,7 @@ fn occupy(
             false => machine.listen(config.listen),
         };
         let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
-        Ok((machine, listener, Tenancy { cluster, refusal, is_upgrade }))
+        Ok((machine, listener, tenancy))
     };
     let mut outcome = attempt();
     if outcome.is_err() && !is_stand_in {
@@ -280,6 +280,31 @@ fn occupy(
         }
     }
     outcome
+}
+
+/// A mount needs no disk, so it does without one that has failed or is not this node's.
+fn take_disk(config: &Config, credentials: &Credentials) -> Result<(Arc<dyn Disk>, Tenancy)> {
+    let (identity, cluster) = (credentials.identity()?, cluster_name(&credentials.authority));
+    let disk = match DataDir::lock(&config.data_dir) {
+        Err(error) if can_do_without_disk(config, &error) => {
+            let refusal = Some(baton_council::Error::Disk(error.to_string()));
+            return Ok((Arc::new(NoDisk), Tenancy { cluster, refusal, is_upgrade: false }));
+        }
+        disk => disk.with_context(|| cannot_use(config))?,
+    };
+    let refusal = baton_council::check_owner(&disk, cluster, identity.node).err();
+    let is_upgrade = identity.rights == Rights::Storage
+        && baton_council::check_format(&disk)
+            .with_context(|| format!("cannot use {}", config.data_dir.display()))?
+            < Level::FIRST;
+    let disk: Arc<dyn Disk> = if refusal.is_some() { Arc::new(NoDisk) } else { Arc::new(disk) };
+    Ok((disk, Tenancy { cluster, refusal, is_upgrade }))
+}
+
+/// These are what ext4 and XFS give for a failed device, damaged metadata and a bad checksum.
+fn can_do_without_disk(config: &Config, error: &io::Error) -> bool {
+    config.mount.is_some()
+        && matches!(error.raw_os_error(), Some(libc::EIO | libc::EUCLEAN | libc::EBADMSG))
 }
 
 fn cannot_use(config: &Config) -> String {

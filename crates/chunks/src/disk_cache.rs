@@ -42,6 +42,8 @@ pub struct DiskCache {
     is_usable: Cell<bool>,
     queue: RefCell<VecDeque<(Blocks, Bytes)>>,
     queued_bytes: Cell<usize>,
+    /// The pieces of the batch that is being written.
+    in_hand: RefCell<Vec<Blocks>>,
     queue_max: usize,
     /// Notified when a batch is ready, and when one has been taken.
     queued: Signal,
@@ -53,6 +55,8 @@ pub struct DiskCache {
     stuck: Rc<Cell<usize>>,
     /// Until then readers wait for the writer.
     thorough_until: Cell<Time>,
+    /// The index is to be compared with the directory, before it is believed again.
+    is_in_doubt: Cell<bool>,
 }
 
 impl DiskCache {
@@ -71,6 +75,8 @@ impl DiskCache {
             open,
             stuck,
             thorough_until,
+            in_hand: RefCell::default(),
+            is_in_doubt: Cell::default(),
         }
     }
 
@@ -133,7 +139,18 @@ impl DiskCache {
         }
     }
 
+    /// Offers what has been read from anywhere, unless the disk really has it or soon will.
+    pub async fn ensure(&self, blocks: Blocks, image: Bytes) {
+        let _ = self.host.timeout(upkeep::TICK, self.forget_removed()).await;
+        self.await_room().await;
+        let is_queued = self.queue.borrow().iter().any(|(queued, _)| *queued == blocks);
+        if !is_queued && !self.in_hand.borrow().contains(&blocks) {
+            self.offer(blocks, image);
+        }
+    }
+
     pub fn be_thorough_for(&self, time: Duration) {
+        self.is_in_doubt.set(true);
         self.thorough_until.set(self.host.now() + time);
     }
 

@@ -180,11 +180,11 @@ impl Chunks {
         });
         self.0.prefetch.served(chunk, &wanted);
         let is_shared = begun < runs.len();
-        match Self::gather(runs, &wanted).await {
+        match self.gather(runs, &wanted).await {
             // A fetch that we joined may have failed for an outage that was over before we came.
             Err(ReadError::Unavailable) if is_shared && self.0.host.now() < give_up => {
                 let runs = self.0.cache.cover(blocks, |run| self.load(run, None));
-                let again = Box::pin(Self::gather(runs, &wanted));
+                let again = Box::pin(self.gather(runs, &wanted));
                 let left = give_up - self.0.host.now();
                 self.0.host.timeout(left, again).await.unwrap_or(Err(ReadError::Unavailable))
             }
@@ -192,10 +192,18 @@ impl Chunks {
         }
     }
 
-    async fn gather(runs: Vec<Rc<Run>>, wanted: &Range<u32>) -> Result<Vec<Bytes>, ReadError> {
+    async fn gather(
+        &self,
+        runs: Vec<Rc<Run>>,
+        wanted: &Range<u32>,
+    ) -> Result<Vec<Bytes>, ReadError> {
         let mut pieces = Vec::new();
         for run in runs {
-            pieces.extend(run.blocks.bytes(&run.image().await?, wanted.clone()));
+            let image = run.image().await?;
+            pieces.extend(run.blocks.bytes(&image, wanted.clone()));
+            if self.0.disk_cache.is_thorough() && !self.0.fetcher.is_local(run.blocks.chunk) {
+                Box::pin(self.0.disk_cache.ensure(run.blocks, image)).await;
+            }
         }
         Ok(pieces)
     }

@@ -88,6 +88,8 @@ pub const TOKENS_PER_FILE: usize = 2;
 #[derive(Clone)]
 pub struct Config {
     pub seeds: Vec<Seed>,
+    /// Whether to [note](baton_rpc::seeds) later ones on the disk. A storage node's agent has its own.
+    pub records_seeds: bool,
     /// Where this node listens.
     pub endpoint: String,
     /// Writers wait once this much is buffered.
@@ -100,7 +102,14 @@ pub struct Config {
 impl Config {
     pub fn new(seeds: Vec<Seed>, endpoint: String) -> Self {
         let chunks = baton_chunks::Config::default();
-        Self { seeds, endpoint, dirty_bytes: 128 << 20, tokens: 400_000, chunks }
+        Self {
+            seeds,
+            records_seeds: false,
+            endpoint,
+            dirty_bytes: 128 << 20,
+            tokens: 400_000,
+            chunks,
+        }
     }
 }
 
@@ -183,6 +192,11 @@ impl Client {
         }));
         client.serve_recalls();
         client.spawn(Self::keep_session);
+        let Mount { host, map, config, .. } = &*client.0;
+        host.spawn(map.clone().explain_wait(config.seeds.clone()));
+        if config.records_seeds {
+            host.spawn(baton_rpc::seeds::record(map.clone()));
+        }
         client.spawn(Self::return_idle_tokens);
         client.spawn(Self::keep_orphans_alive);
         client.spawn(Self::forgive_deleted_files);

@@ -7,7 +7,7 @@
 mod certificates;
 mod clock;
 mod disk;
-mod local;
+pub mod local;
 mod machine;
 mod net;
 mod platform;
@@ -17,7 +17,6 @@ mod vigil;
 
 pub use certificates::{Authority, CertificateError, Credentials, Identity, Rights};
 pub use disk::{DataDir, NoDisk};
-pub use local::connect_within;
 pub use machine::{Machine, RoleThread};
 pub use net::{Listener, Traffic};
 pub use pool::Pool;

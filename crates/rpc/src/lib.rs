@@ -5,6 +5,7 @@ mod endpoint;
 mod leader;
 mod map;
 mod ration;
+pub mod seeds;
 mod traffic;
 
 pub use council::{CouncilLink, Seed};

@@ -14,8 +14,9 @@ use baton_wire::{
     timing::{CUT_OFF, HOLD},
 };
 
-use crate::{CouncilLink, Rpc};
+use crate::{CouncilLink, Rpc, Seed};
 
+const EXPLAIN_EVERY: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(20);
 
 /// Clones are the same copy.
@@ -114,6 +115,18 @@ impl MapWatch {
         self.0.rpc.host().level().learn(map.level);
         self.0.council.observe(&map);
         self.0.changed.notify();
+    }
+
+    /// Says in the log why nothing happens, until there is a first map.
+    pub async fn explain_wait(self, seeds: Vec<Seed>) {
+        let has_map = || self.0.changed.until(|| self.get().version > 0);
+        while self.0.rpc.host().timeout(EXPLAIN_EVERY, has_map()).await.is_err() {
+            let asked = Vec::from_iter(seeds.iter().map(|seed| seed.1.as_str())).join(", ");
+            tracing::info!(
+                "waiting for the cluster, whose council cannot be reached through {asked}. If those \
+                 nodes have been retired, put current ones under [seeds] in node.toml"
+            );
+        }
     }
 
     async fn poll_agent(self) {

@@ -3,11 +3,7 @@
 use std::{
     cell::RefCell,
     io,
-    os::{
-        fd::{AsFd, AsRawFd},
-        linux::net::SocketAddrExt,
-        unix::net::{self, SocketAddr},
-    },
+    os::fd::{AsFd, AsRawFd},
     path::{Path, PathBuf},
     rc::Rc,
     time::Duration,
@@ -28,6 +24,7 @@ use super::{Enquiry, RELEASE, Request, encode, socket_name};
 use crate::{admin::Admin, du, explain, status, top, viewer::Viewer};
 
 /// More are turned away, so that users cannot flood the council or fill the memory of the node.
+/// Root has its own share besides.
 const AT_ONCE_MAX: usize = 8;
 const AT_ONCE_PER_USER: usize = 4;
 const REQUEST_MAX: usize = 16 * 1024;
@@ -37,7 +34,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 /// `NGROUPS_MAX`.
 const GROUPS_MAX: usize = 65536;
 
-/// The node's last process may still have the socket's name, or a user may have taken it. So this keeps trying.
+/// The node's last process may still have the socket's name, so this keeps trying.
 pub async fn run(machine: Machine, config: PathBuf, seeds: Vec<Seed>) {
     loop {
         if let Err(error) = listen(&machine, &config, seeds.clone()).await {
@@ -49,8 +46,7 @@ pub async fn run(machine: Machine, config: PathBuf, seeds: Vec<Seed>) {
 
 /// Most nodes are never asked, so the onlooker's thread starts only with the first connection.
 async fn listen(machine: &Machine, config: &Path, seeds: Vec<Seed>) -> io::Result<()> {
-    let address = SocketAddr::from_abstract_name(socket_name(config)?)?;
-    let listener = net::UnixListener::bind_addr(&address)?;
+    let listener = baton_os::local::listen(&socket_name(config)?)?;
     listener.set_nonblocking(true)?;
     // SAFETY: the registration is dropped within this statement, while the listener is still open.
     unsafe { AsyncFd::register(listener.as_fd()) }?.readable().await?.retain_ready();
@@ -71,7 +67,7 @@ async fn accept(listener: UnixListener, admin: Admin) {
         let Ok(uid) = peer.peer_cred().map(|it| it.uid()) else { continue };
         let mut users = being_served.borrow_mut();
         let theirs = users.iter().filter(|it| **it == uid).count();
-        if users.len() >= AT_ONCE_MAX || theirs >= AT_ONCE_PER_USER {
+        if users.len() >= AT_ONCE_MAX && uid != 0 || theirs >= AT_ONCE_PER_USER {
             let busy = refusal("this node is busy with other such commands; try again");
             let _ = peer.into_std().and_then(|mut peer| io::Write::write(&mut peer, &busy));
             continue;

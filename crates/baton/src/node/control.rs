@@ -5,13 +5,7 @@
 
 use std::{
     io::{self, BufRead, BufReader, Write},
-    os::{
-        linux::net::SocketAddrExt,
-        unix::{
-            fs::MetadataExt,
-            net::{SocketAddr, UnixListener, UnixStream},
-        },
-    },
+    os::unix::{fs::MetadataExt, net::UnixStream},
     path::{Path, PathBuf},
     process::ExitCode,
     thread,
@@ -19,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_os::{Credentials, Pool};
+use baton_os::{Credentials, Pool, local};
 use futures::{Stream, channel::mpsc};
 use rustix::{net::sockopt::socket_peercred, process::geteuid};
 use serde::{Deserialize, Serialize};
@@ -123,23 +117,12 @@ pub fn owner(credentials: &Credentials) -> u64 {
     xxhash_rust::xxh3::xxh3_64(credentials.certificate.as_bytes())
 }
 
-/// Anyone can take an abstract name while it is free, so the listener must be root, or us, or `user`.
 fn connect(owner: u64, user: u32) -> io::Result<UnixStream> {
-    let node = baton_os::connect_within(&name(owner), CONNECT_LIMIT).map_err(|error| {
+    local::connect_within(&name(owner), Some(user), CONNECT_LIMIT).map_err(|error| {
         let why =
             "whoever has the node's control socket accepts no connection; `ss -xlp` shows who";
         if error.kind() == io::ErrorKind::WouldBlock { io::Error::other(why) } else { error }
-    })?;
-    let peer = socket_peercred(&node)?;
-    let (uid, pid) = (peer.uid.as_raw(), peer.pid.as_raw_nonzero());
-    if [0, geteuid().as_raw(), user].contains(&uid) {
-        return Ok(node);
-    }
-    let why = format!(
-        "process {pid} of user {uid} has taken the node's control socket; end it, and then send \
-         the node SIGHUP, which reloads it"
-    );
-    Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
+    })
 }
 
 /// `None` if the node hung up instead.
@@ -160,9 +143,7 @@ impl Answerer {
 /// The requests of root and of the node's own user. The node runs on if it cannot listen.
 pub fn listen(owner: u64) -> impl Stream<Item = (Request, Answerer)> {
     let (requests, received) = mpsc::channel(0);
-    let listener = SocketAddr::from_abstract_name(name(owner))
-        .and_then(|address| UnixListener::bind_addr(&address));
-    let listener = listener.and_then(|listener| {
+    let listener = local::listen(&name(owner)).and_then(|listener| {
         listener.set_nonblocking(true)?;
         tokio::net::UnixListener::from_std(listener)
     });

@@ -148,6 +148,7 @@ pub fn start_mount(
         config.seeds_for(machine.identity()),
         config.endpoint.as_str().into(),
     );
+    client.records_seeds = machine.identity().rights != Rights::Storage;
     if let Some(size) = config.memory.dirty {
         client.dirty_bytes = size.0;
     }

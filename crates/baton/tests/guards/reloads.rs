@@ -71,7 +71,8 @@ fn a_user_who_has_the_control_socket_is_not_believed() {
     peer = it.accept()[0]
     if b'Report' in peer.recv(999): peer.send(b'{\"Ok\": \"All is well.\"}\\n')
     peer.close()"
-        fails "user $user" baton reload -c conf/4/node.toml"#,
+        fails "user $user" baton reload -c conf/4/node.toml
+        baton dev restart . 4; baton reload -c conf/4/node.toml | grep 'now runs'"#,
     );
 }
 
@@ -99,7 +100,8 @@ fn a_user_who_has_the_nodes_sockets_and_never_answers_holds_nothing_up() {
             except OSError: time.sleep(0.1)
         it.listen(0); filler.connect(name); kept += [it, filler]"
         baton dev restart . 4; grep last mnt/4/frame
-        fails "control socket" timeout 60 baton reload -c conf/4/node.toml"#,
+        exec 8<mnt/4/frame
+        timeout 60 baton reload -c conf/4/node.toml 8<&-; grep last <&8"#,
     );
 }
 

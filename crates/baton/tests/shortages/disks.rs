@@ -142,7 +142,9 @@ fn a_mount_outlasts_a_reload_on_a_disk_that_has_failed() {
 fcntl.ioctl(os.open("data/1", os.O_RDONLY), 0x8004587D, struct.pack("I", 2))'"#);
     assert_works(&cluster, 1, 0, "before");
     await_status(&cluster, |status| status["safety"] == "degraded");
-    // It may be refused.
-    cluster.sh("timeout 15 baton reload -c conf/1/node.toml || true
-        timeout --verbose -s KILL 10 mkdir mnt/1/after");
+    cluster.sh("mkfifo lines; cat lines >mnt/1/frame & exec 7>lines; echo first >&7
+        baton reload -c conf/1/node.toml 7>&- 2>said && exit 1
+        grep 'has restarted, but does not store' said
+        timeout --verbose -s KILL 10 mkdir mnt/1/after
+        echo last >&7; exec 7>&-; wait $!; [ $(wc -l <mnt/0/frame) = 2 ]");
 }

@@ -60,7 +60,9 @@ impl DiskCache {
             let (space, batch) = (self.make_room().await, self.take_batch());
             self.is_usable.set(space.is_some());
             if let Some(space) = space {
+                self.in_hand.replace(batch.iter().map(|(blocks, _)| *blocks).collect());
                 self.write(batch, space).await;
+                self.in_hand.take();
             }
             self.host.disk().set_reclaimable(self.index.borrow().bytes());
             drop(turn);
@@ -74,13 +76,13 @@ impl DiskCache {
     pub async fn weed(&self, fetcher: &Fetcher) {
         loop {
             self.host.sleep(WEED_REST).await;
+            self.is_in_doubt.set(true);
+            self.forget_removed().await;
             let turn = self.turn.enter(1).await;
             let segments = self.index.borrow().segments();
-            let Ok(present) = self.list().await.map(Set::from_iter) else { continue };
             drop(turn);
             for segment in segments {
-                let count = if present.contains(&segment) { SAMPLE } else { 0 };
-                let (sample, mut gone) = (self.index.borrow().sample(segment, count), 0);
+                let (sample, mut gone) = (self.index.borrow().sample(segment, SAMPLE), 0);
                 for chunk in &sample {
                     gone += usize::from(fetcher.is_gone(*chunk).await);
                 }
@@ -91,6 +93,23 @@ impl DiskCache {
                 self.host.sleep(WEED_SEGMENT_REST).await;
             }
         }
+    }
+
+    /// Anybody may delete the cache's files.
+    pub(super) async fn forget_removed(&self) {
+        if !self.is_in_doubt.get() {
+            return;
+        }
+        let _turn = self.turn.enter(1).await;
+        if self.is_in_doubt.get()
+            && let Ok(present) = self.list().await.map(Set::from_iter)
+        {
+            let segments = self.index.borrow().segments();
+            for segment in segments.into_iter().filter(|it| !present.contains(it)) {
+                self.remove(segment).await;
+            }
+        }
+        self.is_in_doubt.set(false);
     }
 
     async fn list(&self) -> io::Result<Vec<u32>> {

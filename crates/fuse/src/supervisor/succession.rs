@@ -13,8 +13,7 @@ use std::{
     mem::MaybeUninit,
     os::{
         fd::{AsFd, OwnedFd},
-        linux::net::SocketAddrExt,
-        unix::net::{SocketAddr, UnixListener, UnixStream},
+        unix::net::{UnixListener, UnixStream},
     },
     path::Path,
     process::{Child, Command},
@@ -31,6 +30,7 @@ use baton_fuse_coherence::shared::{
     watch::Process,
 };
 use baton_fuse_sys::{device::Device, mount};
+use baton_os::local;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     net::{
@@ -58,7 +58,7 @@ pub struct Keeper(UnixListener);
 
 impl Keeper {
     pub fn listen(owner: u64, connection: u32) -> io::Result<Self> {
-        UnixListener::bind_addr(&SocketAddr::from_abstract_name(name(owner, connection))?).map(Self)
+        local::listen(&name(owner, connection)).map(Self)
     }
 
     /// `None` if no daemon has taken the mount, or it has been unmounted. One that has taken it does
@@ -194,7 +194,7 @@ fn hear_offer(
     mountpoint: &Path,
 ) -> io::Result<Option<(UnixStream, OwnedFd, u64, Handover)>> {
     let Some(connection) = mount::connection_at(mountpoint)? else { return Ok(None) };
-    let Ok(keeper) = baton_os::connect_within(&name(how.owner, connection), STEP_LIMIT) else {
+    let Ok(keeper) = local::connect_within(&name(how.owner, connection), None, STEP_LIMIT) else {
         return Ok(None);
     };
     // A supervisor that has nothing to pass on hangs up.
