@@ -14,8 +14,12 @@ Blocking them only in the threads without descriptors, or only just before `exec
 
 **Tests.** `signals`, in the suite `restart`.
 
-## What is left
+## A stop between two daemons
 
 A signal needs a daemon to take it. If none does, the supervisor starts a stand-in as after any crash. That is so if `systemctl stop` comes in the second between a crash and the restart,
-and if `SIGTERM` comes during the handover of a `SIGUSR2`, or just as a node goes back to 0.3.0. The supervisor could ask systemd whether the unit has been stopped. That has not been tried, and there is no test.
-To repeat it, kill the service's daemon with `SIGKILL`, and run `systemctl stop baton` at once.
+and if `SIGTERM` comes during the handover of a `SIGUSR2`. So a stand-in asks systemd each second, and stops cleanly once its unit is inactive with no job (`node/unit.rs`).
+It gives up asking once the unit has failed, because `reset-failed` before a start would look the same.
+
+The supervisor could instead watch a pipe in systemd's store of descriptors, which a stop closes. But a failure closes it too, and that is when a stand-in is needed.
+
+The test is `restart`: `failures::a_stand_in_stops_with_its_unit_and_not_after_a_failure`, with a mock of `systemctl`.

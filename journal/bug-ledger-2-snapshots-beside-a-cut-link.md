@@ -1,4 +1,4 @@
-# ledger-2: one cut link makes snapshots unreadable on a node (open)
+# ledger-2: one cut link makes snapshots unreadable on a node
 
 **Found by** an outside tester of clients' histories under faults (a model).
 
@@ -10,6 +10,7 @@ After 3 s read `s/f` below the snapshots' directory.
 **Cause.** `MapWatch::ask_leader` (`rpc/src/leader.rs`) only calls the leader directly. The live tree has a detour (`client/src/detour.rs`), and this path has none.
 `du`, `restore`, `snapshot diff` and `fsck` passed, but `baton dev cut` may not cut a command's own connections.
 
-**Not fixed yet.** The fix to try: after a silence, send the request through another member, as `relay::Via` does.
+**Fix.** Reads of snapshots use the relays that leaders had for their own calls (`rpc/src/relay.rs`). After a silence each goes both directly and through another member, until the direct one is answered first.
+A member of release 0.3.0 does not relay them, so the next is tried. The commands' other calls still go only directly.
 
-**Test.** `snapshots`: `a_nodes_snapshots_can_be_read_while_its_link_to_a_leader_is_cut`, which is expected to fail.
+**Test.** `snapshots`: `a_nodes_snapshots_can_be_read_while_its_link_to_a_leader_is_cut`.

@@ -7,7 +7,10 @@ Outside testers of snapshots and of users' programs (models) found them.
 Now each lookup of a snapshot's name asks the root's shard, and the cache is gone. If the name is unknown or its snapshot deleted, or the node is cut off, the lookup waits for the next renewal, or gives `EIO` after 15 s. A listing always does.
 Fetching the map instead would let any user load the council. It costs a request for each path, and up to 0.4 s for a listing or a miss.
 
-Left, by reading: for 8 s, a node that is cut off together with that shard's leader still shows the old one. And a program that is already inside a deleted snapshot can read what the kernel has cached, for up to an hour.
+Left, by reading: for 8 s, a node that is cut off together with that shard's leader still shows the old one.
+
+A program that was already inside a deleted snapshot could read what the kernel had cached, for up to an hour. Now the mount drops those pages and attributes when its map loses the snapshot,
+and answers `ESTALE` from then on (`fuse/src/snapshots/deletions.rs`). `a_program_that_is_inside_a_snapshot_reads_no_more_once_it_is_deleted` shows it.
 
 **user-5.** During a reload, every snapshot was said not to exist, because the old daemon unmounted the directory before the new one mounted it.
 

@@ -1,4 +1,4 @@
-# upgrade-9: `baton upgrade finish` shuts out a mounted workstation that is cut off (open)
+# upgrade-9: `baton upgrade finish` shuts out a mounted workstation that is cut off
 
 **Found by** an outside tester of the operator's tools (a model).
 
@@ -8,6 +8,11 @@
 
 **Cause.** `baton/src/upgrade.rs` and `raise_level` (`council/src/state/nodes.rs`) take an expired session for an unmount.
 
-**Not fixed yet.** The fix to try: name such workstations in `status`, and have `finish` ask for a flag if one's session expired and did not leave.
+**Fix.** `status` names each workstation that is away and last ran the old release, and lists it under `.upgrade.behind`. `finish` refuses, unless it is given `--without-absent`.
 
-**Test.** The simulator's `cluster`: `releases::an_upgrade_waits_for_a_mounted_workstation_that_is_cut_off`, which is expected to fail.
+**Options.** The council could record whether a session left or expired, and ask only about the second kind. But its state cannot change until the upgrade is finished, which is too late.
+
+**Cost.** A workstation that was switched off cleanly needs the flag too.
+
+**Test.** `upgrade::tests::an_absent_workstation_is_named_and_not_shut_out_unasked`, in `baton`. It replaces the simulator's `an_upgrade_waits_for_a_mounted_workstation_that_is_cut_off`.
+That sent the council's request itself, which must still go ahead when the operator has said so.

@@ -8,6 +8,7 @@ mod roles;
 pub mod seal;
 pub mod signals;
 pub mod successor;
+mod unit;
 mod web;
 
 use std::{

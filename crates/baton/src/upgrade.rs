@@ -24,7 +24,14 @@ Example:
   baton upgrade finish")]
 pub enum Verb {
     /// Go over to the new release's formats. No earlier release can run in the cluster afterwards
-    Finish(Target),
+    Finish {
+        #[command(flatten)]
+        target: Target,
+        /// Go ahead though some workstations are away, and last ran the old release. Any of those that
+        /// is only cut off loses its mount
+        #[arg(long)]
+        without_absent: bool,
+    },
 }
 
 pub enum Stage<'a> {
@@ -32,26 +39,53 @@ pub enum Stage<'a> {
     None,
     /// Some do, but not those of these nodes.
     Mixed(Vec<&'a NodeStatus>),
-    /// All of them speak this one.
-    Ready(Level),
+    /// All of them speak this one, but for these workstations. Each may be off, or mounted and cut off.
+    Ready(Level, Vec<&'a NodeStatus>),
 }
 
 impl<'a> Stage<'a> {
     pub fn of(status: &'a Status) -> Self {
-        let nodes = status.nodes.iter().filter(|it| it.info.counts_for_level(it.session.is_some()));
-        let (ahead, behind): (Vec<_>, Vec<_>) = nodes.partition(|it| it.info.level > status.level);
+        Self::among(&status.nodes, status.level)
+    }
+
+    fn among(all: &'a [NodeStatus], current: Level) -> Self {
+        let nodes = all.iter().filter(|it| it.info.counts_for_level(it.session.is_some()));
+        let (ahead, behind): (Vec<_>, Vec<_>) = nodes.partition(|it| it.info.level > current);
         match ahead.iter().map(|it| it.info.level).min() {
             None => Self::None,
-            Some(level) if behind.is_empty() => Self::Ready(level),
+            Some(level) if behind.is_empty() => {
+                // One that is below the cluster's level has never started, or is shut out already.
+                let lags = |it: &&NodeStatus| {
+                    (current..level).contains(&it.info.level)
+                        && it.info.standing != Standing::Removed
+                };
+                Self::Ready(level, all.iter().filter(lags).collect())
+            }
             Some(_) => Self::Mixed(behind),
         }
+    }
+
+    /// The level to finish at, and whom that shuts out.
+    fn goal(self, without_absent: bool) -> Result<Option<(Level, Vec<&'a NodeStatus>)>> {
+        let remedy = match self {
+            Self::None => return Ok(None),
+            Self::Ready(level, absent) if absent.is_empty() || without_absent => {
+                return Ok(Some((level, absent)));
+            }
+            Self::Ready(_, absent) => remedy_for_absent(&absent),
+            Self::Mixed(behind) => remedy(&behind),
+        };
+        bail!("the upgrade cannot finish yet. {remedy}")
     }
 
     pub fn advice(&self) -> Option<String> {
         match self {
             Self::None => None,
             Self::Mixed(behind) => Some(format!("An upgrade is under way. {}", remedy(behind))),
-            Self::Ready(level) => Some(format!(
+            Self::Ready(_, absent) if !absent.is_empty() => {
+                Some(format!("An upgrade is under way. {}", remedy_for_absent(absent)))
+            }
+            Self::Ready(level, _) => Some(format!(
                 "Every node runs the new release, and can still go back. `baton upgrade finish` \
                  goes on to format level {level}, for good."
             )),
@@ -62,7 +96,7 @@ impl<'a> Stage<'a> {
         let (stage, behind) = match self {
             Self::None => ("none", &[][..]),
             Self::Mixed(behind) => ("mixed", &behind[..]),
-            Self::Ready(_) => ("ready", &[][..]),
+            Self::Ready(_, absent) => ("ready", &absent[..]),
         };
         json!({ "stage": stage, "behind": Vec::from_iter(behind.iter().map(|it| it.node)) })
     }
@@ -76,23 +110,27 @@ fn remedy(behind: &[&NodeStatus]) -> String {
     )
 }
 
-pub fn run(Verb::Finish(target): &Verb) -> Result<ExitCode> {
-    target.run(async |admin| finish(&admin).await)?;
+fn remedy_for_absent(absent: &[&NodeStatus]) -> String {
+    format!(
+        "{}: away, and last seen on the old release. Bring them back and install the new one. If \
+         they are off, `baton upgrade finish --without-absent` goes ahead.",
+        name_nodes(absent)
+    )
+}
+
+pub fn run(Verb::Finish { target, without_absent }: &Verb) -> Result<ExitCode> {
+    target.run(async |admin| finish(&admin, *without_absent).await)?;
     Ok(ExitCode::SUCCESS)
 }
 
-async fn finish(admin: &Admin) -> Result<()> {
+async fn finish(admin: &Admin, without_absent: bool) -> Result<()> {
     let status = admin.ask(&GetStatus).await?;
-    let level = match Stage::of(&status) {
-        Stage::None => {
-            println!(
-                "There is no upgrade to finish: the cluster is at format level {}, the newest that its nodes speak.",
-                status.level
-            );
-            return Ok(());
-        }
-        Stage::Mixed(behind) => bail!("the upgrade cannot finish yet. {}", remedy(&behind)),
-        Stage::Ready(level) => level,
+    let Some((level, shut_out)) = Stage::of(&status).goal(without_absent)? else {
+        println!(
+            "There is no upgrade to finish: the cluster is at format level {}, the newest that its nodes speak.",
+            status.level
+        );
+        return Ok(());
     };
     // If the two releases apply an entry differently, this is the last moment to go back.
     if let Some(shard) = baton_fsck::find_unequal_replicas(&admin.rpc, &admin.council).await? {
@@ -102,9 +140,6 @@ async fn finish(admin: &Admin) -> Result<()> {
     }
     admin.ask(&FinishUpgrade(level)).await?.context("the upgrade cannot finish yet")?;
     println!("The upgrade is finished: the cluster is at format level {level}.");
-    let is_shut_out =
-        |it: &&NodeStatus| it.info.level < level && it.info.standing != Standing::Removed;
-    let shut_out: Vec<_> = status.nodes.iter().filter(is_shut_out).collect();
     if !shut_out.is_empty() {
         println!(
             "{}: not mounted now, and can mount only with the new release.",
@@ -112,4 +147,28 @@ async fn finish(admin: &Admin) -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_wire::{NodeId, map::NodeInfo};
+
+    use super::*;
+
+    fn node(number: u32, stores: bool, level: Level) -> NodeStatus {
+        let info = NodeInfo { stores, level, ..NodeInfo::default() };
+        NodeStatus { node: NodeId(number), info, ..NodeStatus::default() }
+    }
+
+    #[test]
+    fn an_absent_workstation_is_named_and_not_shut_out_unasked() {
+        let (old, new) = (Level(7), Level(8));
+        let nodes = [node(0, true, new), node(5, false, old), node(6, false, Level::default())];
+        let stage = || Stage::among(&nodes, old);
+        assert!(stage().advice().unwrap().contains("Node 5: away"));
+        assert_eq!(stage().to_json()["behind"], json!([5]));
+        assert!(stage().goal(false).unwrap_err().to_string().contains("Node 5: away"));
+        assert_eq!(stage().goal(true).unwrap().unwrap().0, new);
+        assert_eq!(Stage::among(&nodes[..1], old).goal(false).unwrap().unwrap().0, new);
+    }
 }

@@ -34,6 +34,25 @@ fn a_container_that_binds_the_parent_directory_outlives_a_stop_and_a_crash() {
 }
 
 #[test]
+fn a_read_only_container_never_gets_a_writable_tree() {
+    assert!(MANUAL.contains("`-v /studio/farm:/studio/farm:ro`, with no propagation"));
+    Cluster::up().sh(r#"
+        mount --make-rshared /; mkdir farm; mkfifo ready
+        unshare --mount --propagation slave bash -c \
+            'mount --rbind -o ro mnt/0 farm && mount --make-rprivate farm; echo $? >ready; exec sleep 600' &
+        container=$!; trap 'kill $container' EXIT; [ $(<ready) = 0 ]
+        touch_inside() { nsenter --target $container --mount touch $PWD/farm/frame 2>&1 || true; }
+        baton dev reload . 0; [[ $(touch_inside) = *Read-only* ]]
+        for signal in KILL TERM; do
+            pid=$(cat pid/node-0.pid); kill -$signal $pid
+            while grep -qs 'State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.01; done
+            baton dev restart . 0; [[ $(touch_inside) = *'cannot touch'* ]]
+        done
+        [ ! -e mnt/0/frame ]
+    "#);
+}
+
+#[test]
 fn the_tree_is_an_overlays_lower_layer_and_is_refused_as_its_upper_one() {
     Cluster::up().sh(r#"
         mkdir local merged; mount -t tmpfs local local; trap 'umount local' EXIT

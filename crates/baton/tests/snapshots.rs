@@ -153,6 +153,29 @@ fn a_name_that_is_given_again_never_shows_the_deleted_snapshot() {
 }
 
 #[test]
+fn a_program_that_is_inside_a_snapshot_reads_no_more_once_it_is_deleted() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(
+        r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/4/node.toml
+        baton dev reload . 4; mkdir mnt/0/show; echo secret > mnt/0/show/scene; baton snapshot create leak
+        python3 -c 'import errno, os, subprocess, time
+show = os.open("past/leak/show", os.O_RDONLY)
+scene = os.open("scene", os.O_RDONLY, dir_fd=show)
+calls = lambda: os.pread(scene, 6, 0), lambda: os.open("scene", os.O_RDONLY, dir_fd=show)
+assert calls[0]() == calls[0]() == b"secret"
+subprocess.run("baton snapshot delete leak".split(), check=True)
+deadline = time.monotonic() + 15
+for call in calls:
+    try:
+        while call():
+            assert time.monotonic() < deadline, "it can still be read"
+            time.sleep(0.05)
+    except OSError as error:
+        assert error.errno == errno.ESTALE, error'"#,
+    );
+}
+
+#[test]
 fn no_call_is_told_during_a_reload_that_a_snapshot_does_not_exist() {
     let cluster = Cluster::up();
     Studio(&cluster).sh(

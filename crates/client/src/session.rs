@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, future::poll_fn, pin::Pin, time::Duration};
 use baton_host::{Time, race};
 use baton_wire::{
     Call, Cast, Errno, Level, Role, SessionId, ShardId,
-    council::{DeclareLevel, Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage},
+    council::{
+        DeclareLevel, Forfeit, Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage,
+    },
     map::Standing,
     recovery::HasStayedMounted,
     timing::{LEASE, RENEW_EVERY, WINDOW},
@@ -176,6 +178,9 @@ impl Client {
             client.0.renew_now.notify();
         });
         self.0.rpc.restrict(Nudge::METHOD, &[Role::Council]);
+        let client = self.clone();
+        self.0.rpc.listen(move |_, Forfeit { session }| client.fenced(session));
+        self.0.rpc.restrict(Forfeit::METHOD, &[Role::Council]);
         let client = self.clone();
         self.0.rpc.serve(move |_, HasStayedMounted| {
             let session = client.0.session.borrow();

@@ -104,9 +104,10 @@ impl Leases {
     /// Notes a sign of life. It counts even if the renewal cannot be answered.
     pub fn hear(&mut self, session: SessionId, acknowledged: u64) {
         if let Some(lease) = self.sessions.get_mut(&session) {
-            (lease.silence, lease.reprieve) = (Duration::ZERO, Duration::ZERO);
+            if !lease.is_evicted {
+                (lease.silence, lease.reprieve) = (Duration::ZERO, Duration::ZERO);
+            }
             lease.acknowledged = lease.acknowledged.max(acknowledged);
-            lease.expiring |= lease.is_evicted;
         }
     }
 
@@ -114,7 +115,8 @@ impl Leases {
     /// must wait until the map shows the session's expiry.
     #[must_use]
     pub fn renew(&mut self, session: SessionId, arrived: Time, map: &ClusterMap) -> bool {
-        if !map.has_expired(session) && self.sessions.entry(session).or_default().expiring {
+        let is_ending = |lease: &Lease| lease.expiring || lease.is_evicted;
+        if !map.has_expired(session) && is_ending(self.sessions.entry(session).or_default()) {
             return false;
         }
         if gets_windows(map, session.node) {
@@ -148,7 +150,7 @@ impl Leases {
         self.sessions.entry(session).or_default().expiring = true;
     }
 
-    /// Condemns a session at its next renewal, whose answer will tell it so. A silent one must use its lease
+    /// Stops renewing a session. Unless its mount gives it up and joins again, it must use its lease
     /// up: until then it, and any shard that is cut off with it, go on with its changes.
     pub fn evict(&mut self, session: SessionId) {
         self.sessions.entry(session).or_default().is_evicted = true;

@@ -3,6 +3,7 @@
 //! Nothing in a snapshot changes, so the kernel may keep all that it is given, and none of the live
 //! tree's coherence is needed. It checks permissions itself, by the owners, modes and lists of the time.
 
+mod deletions;
 mod nodes;
 mod ops;
 
@@ -20,6 +21,7 @@ use baton_fuse_proto::{
 use baton_fuse_sys::{
     connection::Connection, device::Device, init, mount, restrictions::Restrictions,
 };
+use baton_host::race;
 use baton_snapshot::Reader;
 use futures::{FutureExt, channel::oneshot};
 
@@ -47,7 +49,11 @@ impl SnapshotMount {
         // Locks on what cannot change are left to each kernel.
         init::answer(&mount.device, POSIX_LOCKS | FLOCK_LOCKS)?;
         let server = Rc::new(Server::new(reader.clone(), only, connection.device()));
-        reader.host().spawn(serve(connection, server).map(|outcome| drop(end.send(outcome))));
+        reader.host().clone().spawn(async move {
+            let following = deletions::follow(&reader, &server, connection.device());
+            let serving = serve(connection, server.clone()).map(|outcome| drop(end.send(outcome)));
+            race(serving, following).await;
+        });
         Ok(mount)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_wire::{
-    Call, ShardId,
+    Call, NodeId, ShardId,
     shard::Refusal,
     timing::{HOLD, PATIENCE},
 };
@@ -21,12 +21,22 @@ impl MapWatch {
     where
         C: Call<Reply = Result<T, Refusal>>,
     {
-        let (rpc, host) = (self.rpc(), self.rpc().host());
+        let send = async |node, timeout| self.rpc().call(node, request, timeout).await.ok();
+        self.ask_leader_by(shard, send).await
+    }
+
+    /// The same, where `send` asks one node once, within a timeout.
+    pub async fn ask_leader_by<T>(
+        &self,
+        shard: ShardId,
+        send: impl AsyncFn(NodeId, Duration) -> Option<Result<T, Refusal>>,
+    ) -> Option<T> {
+        let host = self.rpc().host();
         let (deadline, mut timeout) = (host.now() + PATIENCE, TIMEOUT_MIN);
         let mut next = self.guess_leader(shard, None);
         while host.now() < deadline {
             let reply = match next {
-                Some(node) => rpc.call(node, request, timeout).await.ok(),
+                Some(node) => send(node, timeout).await,
                 None => None,
             };
             next = match reply {

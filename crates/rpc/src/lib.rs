@@ -5,6 +5,7 @@ mod endpoint;
 mod leader;
 mod map;
 mod ration;
+pub mod relay;
 pub mod seeds;
 mod traffic;
 

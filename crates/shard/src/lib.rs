@@ -16,7 +16,6 @@
 mod fitness;
 mod leader;
 mod peer;
-mod relay;
 mod replica;
 mod role;
 mod room;

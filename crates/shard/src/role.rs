@@ -9,7 +9,7 @@ use std::{
 
 use baton_consensus::Groups;
 use baton_host::{Either, Host, Signal, race};
-use baton_rpc::{MapWatch, Rpc};
+use baton_rpc::{MapWatch, Rpc, relay};
 use baton_wire::{
     Address, Call, NodeId, ReplicaId, Role, ShardId,
     audit::{Digest, Explain, GetBusy, Locate, Scan, SumDirectory, SumFiles, VerifyMetadata},
@@ -30,7 +30,6 @@ use crate::{
     fitness::Fitness,
     leader::{Leader, Surroundings},
     peer::{Finish, Inherit, Offer, Propose, Relayed, Resolve, Sight},
-    relay,
     replica::Replica,
     room::Room,
     state::ShardMachine,
@@ -200,7 +199,7 @@ impl ShardRole {
         let shard_of = move |from, ask: &AwaitSnapshot| is(Role::Admin, from, ask.shard);
         self.route_at_once(shard_of, Leader::await_snapshot);
         let shard_of = |from: Address, ask: &ReadPast| {
-            matches!(from.role, Role::Mount | Role::Admin).then(|| ask.ino.shard())
+            matches!(from.role, Role::Mount | Role::Admin | Role::Shard).then(|| ask.ino.shard())
         };
         self.route_at_once(shard_of, Leader::read_past);
         let shard_of = move |from, Relayed(d): &_| is(Role::Shard, from, d.request.header().shard);
@@ -226,6 +225,7 @@ impl ShardRole {
         relay::serve::<YieldPages>(&rpc);
         relay::serve::<Push>(&rpc);
         relay::serve::<Purge>(&rpc);
+        relay::serve_for::<ReadPast>(&rpc, &[Role::Mount, Role::Admin]);
 
         self.around.rpc.serve(move |from, detour: Detour| {
             let rpc = rpc.clone();

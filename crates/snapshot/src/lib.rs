@@ -9,8 +9,8 @@ mod walk;
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_chunks::Chunks;
-use baton_host::Host;
-use baton_rpc::{CouncilLink, MapWatch, Rpc};
+use baton_host::{Host, Map};
+use baton_rpc::{CouncilLink, MapWatch, Rpc, relay::Routes};
 use baton_wire::{
     Call, Errno, Ino, ShardId,
     admin::GetMap,
@@ -50,12 +50,13 @@ pub struct Reader {
     map: MapWatch,
     chunks: Chunks,
     recent: Rc<RefCell<content::Recent>>,
+    routes: Rc<RefCell<Map<ShardId, Rc<Routes>>>>,
 }
 
 impl Reader {
     /// For a mount, which keeps its map up to date.
     pub fn new(rpc: Rpc, map: MapWatch, chunks: Chunks) -> Self {
-        Self { rpc, map, chunks, recent: Rc::default() }
+        Self { rpc, map, chunks, recent: Rc::default(), routes: Rc::default() }
     }
 
     /// For a command, which has fetched this map. It keeps up to `memory_bytes` of what it reads.
@@ -94,7 +95,11 @@ impl Reader {
     }
 
     pub async fn ask(&self, Frozen { snapshot, ino }: Frozen, part: Part) -> Result<Past, Errno> {
-        self.ask_leader(ino.shard(), &ReadPast { snapshot, ino, part }).await?
+        let (shard, request) = (ino.shard(), ReadPast { snapshot, ino, part });
+        let new_routes = || Routes::new(self.rpc.clone(), self.map.clone(), shard).into();
+        let routes = self.routes.borrow_mut().entry(shard).or_insert_with(new_routes).clone();
+        let send = async |node, timeout| routes.call_within(node, &request, timeout).await;
+        self.map.ask_leader_by(shard, send).await.ok_or_else(|| unanswered(shard))?
     }
 
     pub async fn stat(&self, inode: Frozen) -> Result<Attr, Errno> {
@@ -134,9 +139,11 @@ impl Reader {
     where
         C: Call<Reply = Result<T, Refusal>>,
     {
-        self.map.ask_leader(shard, request).await.ok_or_else(|| {
-            tracing::warn!(%shard, "EIO: a shard does not answer for a snapshot");
-            Errno::IO
-        })
+        self.map.ask_leader(shard, request).await.ok_or_else(|| unanswered(shard))
     }
+}
+
+fn unanswered(shard: ShardId) -> Errno {
+    tracing::warn!(%shard, "EIO: a shard does not answer for a snapshot");
+    Errno::IO
 }

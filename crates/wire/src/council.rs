@@ -98,6 +98,13 @@ pub struct Nudge {
 }
 cast!(102, Nudge);
 
+/// Tells a mount that its session is being evicted. Its next [`Join`] shows that it has stopped using it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forfeit {
+    pub session: SessionId,
+}
+cast!(317, Forfeit);
+
 /// A shard has a new leader, the sender. The reply comes once the notice has settled, and is
 /// `None` if a later term has been announced. Otherwise it is the latest expiry number, which
 /// mounts may have known while they used the old tokens: the leader logs those fences first (I3).

@@ -11,7 +11,7 @@ use crate::{
     admin::{GetAwaited, GetMap, GetStatus},
     audit::{Explain, GetBusy, Locate, SumDirectory, SumFiles},
     council::{DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow, WatchMap},
-    shard::{Ask, Change, Detour, Doubt, Query, Submit},
+    shard::{Ask, Change, Detour, Doubt, Query, Submit, VIA},
     snapshot::ReadPast,
     store::{Attest, IsGone, Ping, ReadBlocks},
     token::AwaitReleases,
@@ -21,7 +21,7 @@ use crate::{
 pub const LEVEL: Level = Level(7);
 
 /// What a read-only mount may send. Whatever rides inside one of these is checked in its turn.
-const READERS_METHODS: [u16; 15] = [
+const READERS_METHODS: [u16; 16] = [
     Ask::METHOD,
     Submit::METHOD,
     ReadBlocks::METHOD,
@@ -34,6 +34,7 @@ const READERS_METHODS: [u16; 15] = [
     Detour::METHOD,
     Doubt::METHOD,
     ReadPast::METHOD,
+    VIA + ReadPast::METHOD,
     IsGone::METHOD,
     Ping::METHOD,
     AwaitReleases::METHOD,

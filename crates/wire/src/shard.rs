@@ -261,6 +261,9 @@ pub struct Detour {
 }
 call!(203, Shard, Detour => Result<Answer, Refusal>);
 
+/// Added to a method, it asks a shard role to make that call for the sender.
+pub const VIA: u16 = 1000;
+
 /// A mount tells a shard's members that the leader is late with an answer. They call it themselves,
 /// so that a silent death is noticed before an election timeout.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ fn fuzz_messages() {
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
             council::Relay, council::Leave, council::ResignCouncil, council::FindStraggler);
-        values!(bytes => council::Nudge, council::DiskFailed, council::StoreLoad,
+        values!(bytes => council::Nudge, council::Forfeit, council::DiskFailed, council::StoreLoad,
             council::DiskRolledBack, council::Pulse, shard::Doubt);
         calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
         calls!(bytes => snapshot::TakeSnapshot, snapshot::DropSnapshot, snapshot::SetSchedule,

@@ -95,6 +95,7 @@ fn golden_public_messages() {
     ];
     let casts = types![
         council::Nudge,
+        council::Forfeit,
         council::DiskFailed,
         council::Pulse,
         council::StoreLoad,

@@ -86,12 +86,8 @@ pub fn reload(config: &Path, binary: Option<&Path>) -> Result<String> {
     }
     let deadline = Instant::now() + RETURN_LIMIT;
     loop {
-        match ask(owner, user, &Request::Report) {
-            Ok(Some(answer)) => return answer.map_err(|why| anyhow!(why)),
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                return Err(error).context("cannot tell whether the node has come back");
-            }
-            _ => {}
+        if let Ok(Some(answer)) = ask(owner, user, &Request::Report) {
+            return answer.map_err(|why| anyhow!(why));
         }
         ensure!(Instant::now() < deadline, "the node has not come back; see its log");
         thread::sleep(RETURN_POLL);

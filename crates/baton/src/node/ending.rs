@@ -33,6 +33,7 @@ use super::{
     control::{self, Answerer, Request},
     signals,
     successor::{self, Consent},
+    unit,
 };
 use crate::admin::Admin;
 
@@ -101,6 +102,10 @@ impl Node {
             outdated(self.level.clone()).into_stream().filter_map(ready).boxed_local(),
             control::listen(self.owner).map(|(it, to)| Event::Asked(it, to)).boxed_local(),
         ]);
+        if self.is_stand_in {
+            let stopped = unit::stopped(self.rpc.host().clone()).map(|()| Event::Stop);
+            events.push(stopped.into_stream().boxed_local());
+        }
         Ok(async move {
             while let Some(event) = events.next().await {
                 match event {

@@ -73,6 +73,28 @@ fn the_old_binary_stands_in_for_one_that_dies_after_all() {
 }
 
 #[test]
+fn a_stand_in_stops_with_its_unit_and_not_after_a_failure() {
+    let farm = Farm::up();
+    farm.run(
+        r#"mkdir bin; printf '#!/bin/sh\ncat %s/"$4"; echo >>%s/"$4".asked' $PWD $PWD >script
+        install script bin/systemctl
+        printf 'ActiveState=inactive\nJob=7\n' >unit0; printf 'ActiveState=failed\nJob=\n' >unit1"#,
+    );
+    for node in [1, 0] {
+        farm.end(node, "USR2");
+        farm.run(&format!("PATH=$PWD/bin:$PATH BATON_UNIT=unit{node} baton dev restart . {node}"));
+        farm.end(node, "USR2");
+        within(3 * SOON, || farm.run("ls").find(&format!("unit{node}.asked")));
+    }
+    farm.run(
+        r"sleep 2; mkdir mnt/0/during-a-restart
+        printf 'ActiveState=inactive\nJob=\n' | tee unit0 unit1",
+    );
+    within(3 * SOON, || farm.run("grep -c \" $PWD/mnt/0 \" /proc/mounts || true").find('0'));
+    farm.run("sleep 2; mkdir mnt/1/after-reset-failed; baton dev restart . 1");
+}
+
+#[test]
 fn a_lease_that_runs_out_during_a_restart_fails_writers_only_if_a_lock_was_lost() {
     let farm = Farm::up();
     let path = |node, name| farm.mount(node).join(name);

@@ -130,11 +130,25 @@ fn the_backup_keeps_a_moved_file_that_it_cannot_read_and_all_that_goes_after_a_f
     studio.ruin("vault/draft");
     fs::write(studio.dir().join("nightly"), recipe("Backing up", "NEW=failing")).unwrap();
     studio.sh("mv tree/{draft,final}; export THEN BACKUP LAST
-        refused 'rsync error' bash nightly; cmp frame vault/draft/frame
+        refused 'Input/output error' bash nightly; cmp frame vault/draft/frame
         rm -r tree/final; echo undone > tree/top");
     studio.back_up();
     studio.sh("cmp frame before-backup-*/draft/frame; grep -q texture before-backup-*/top");
     assert_same(&studio.model("vault"), &studio.model("tree"));
+}
+
+#[test]
+fn the_backup_keeps_a_ruined_file_whose_path_another_has_taken() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir tree/{a,b}; head -c 70000 /dev/urandom | tee frame > tree/a/f; echo other > tree/b/f");
+    studio.back_up();
+    studio.ruin("vault/a");
+    fs::write(studio.dir().join("nightly"), recipe("Backing up", "NEW=failing")).unwrap();
+    studio.sh("mv tree/{a,c}; mv tree/{b,a}; mv tree/{c,b}; export THEN BACKUP LAST
+        refused 'Input/output error' bash nightly; cmp frame vault/a/f
+        rm tree/b/f");
+    studio.back_up();
+    studio.sh("cmp frame before-backup-*/a/f");
 }
 
 #[test]

@@ -3,11 +3,12 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
-    NodeId,
+    Address, NodeId, Role,
     admin::{
         Abandon, Denied, Evict, GetMap, GetStatus, Invite, InviteLimited, Safety, SetRebuildCap,
         SetStanding, Status, WriteOff, WriteOffDisks,
     },
+    council::Forfeit,
     limits,
     map::{ClusterMap, Standing},
     timing::HOLD,
@@ -102,6 +103,7 @@ impl Leader {
         if self.council.state().is_live(session) {
             tracing::warn!(%session, "an operator is evicting a session");
             self.leases.borrow_mut().evict(session);
+            self.rpc.cast(Address { node: session.node, role: Role::Mount }, &Forfeit { session });
         } else if !self.council.state().map().has_expired(session) {
             return Ok(Err(Denied::Unknown));
         }

@@ -20,6 +20,11 @@ impl Nodes {
         self.known.get(&node).map(|(inode, _)| *inode)
     }
 
+    pub fn of(&self, snapshots: &[u64]) -> Vec<Node> {
+        let theirs = self.numbers.iter().filter(|(inode, _)| snapshots.contains(&inode.snapshot));
+        theirs.map(|(_, node)| *node).collect()
+    }
+
     pub fn count_lookup(&mut self, inode: Frozen) -> Node {
         let node = *self.numbers.entry(inode).or_insert_with(|| {
             self.given += 1;

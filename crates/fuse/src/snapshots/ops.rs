@@ -20,7 +20,7 @@ use zerocopy::{Immutable, IntoBytes};
 
 use super::nodes::{Nodes, TOP};
 
-/// Anything would be right. This only bounds how long the kernel shows a deleted snapshot.
+/// Anything would be right, since a deleted snapshot is [purged](super::deletions).
 const LIFETIME: Duration = Duration::from_secs(3600);
 /// For the names of the snapshots themselves, which can be given again.
 const TOP_LIFETIME: Duration = Duration::ZERO;
@@ -72,6 +72,13 @@ impl Server {
                 });
             }
         }
+    }
+
+    /// What the kernel may have cached of these snapshots.
+    pub fn nodes_of(&self, snapshots: &[u64]) -> Vec<Node> {
+        let mut nodes = self.nodes.borrow().of(snapshots);
+        nodes.extend(self.only.filter(|it| snapshots.contains(it)).map(|_| TOP));
+        nodes
     }
 
     async fn answer(&self, request: &Request, op: Op) -> Reply {
@@ -147,7 +154,14 @@ impl Server {
         }
     }
 
+    /// The check comes last, so that no answer reaches the kernel after the snapshot's purge.
     async fn answer_for(&self, inode: Frozen, request: &Request, op: Op) -> Reply {
+        let body = self.read_for(inode, request, op).await?;
+        let is_kept = self.reader.map().get().snapshots.contains_key(&inode.snapshot);
+        if is_kept { Ok(body) } else { Err(Errno::STALE) }
+    }
+
+    async fn read_for(&self, inode: Frozen, request: &Request, op: Op) -> Reply {
         let reader = &self.reader;
         match op {
             Op::GetAttr(_) => {

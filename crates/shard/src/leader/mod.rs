@@ -38,7 +38,7 @@ use std::{
 
 use baton_consensus::Group;
 use baton_host::{Host, Map, Signal, Time, race};
-use baton_rpc::{MapWatch, Rpc};
+use baton_rpc::{MapWatch, Rpc, relay::Routes};
 use baton_wire::{
     Ino, NodeId, SessionId, ShardId,
     council::{Announce, FindStraggler},
@@ -59,7 +59,6 @@ use self::{
 use crate::{
     fitness::Fitness,
     peer::Ballot,
-    relay::Routes,
     state::{
         Command, Outcome, ShardMachine, change::Receipt, draft::Draft, intents::TxnId,
         records::Records,

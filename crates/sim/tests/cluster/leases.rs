@@ -404,14 +404,24 @@ fn in_a_minority_a_dozen_requests_in_a_row_fail_within_twenty_seconds() {
 
 #[test]
 fn an_evicted_mount_changes_nothing_though_neither_it_nor_the_shard_has_heard() {
-    play(async |s| {
+    evict_beyond_a_cut(&[Role::Shard]);
+}
+
+#[test]
+fn an_evicted_mount_changes_nothing_though_its_renewals_arrive_and_their_answers_do_not() {
+    evict_beyond_a_cut(&[Role::Shard, Role::Mount]);
+}
+
+/// What these roles send to the council still gets through.
+fn evict_beyond_a_cut(heard: &'static [Role]) {
+    play(async move |s| {
         s.world.sleep(5 * SECOND).await;
         let ino = s.a.make(ROOT, &name("frame"), Kind::File, 0).await.unwrap();
         let incarnation = s.map().await.sessions[&A].incarnation;
-        s.intercept(Verdict::Drop, |packet| {
+        s.intercept(Verdict::Drop, move |packet| {
             let is_cut_off = |end: Address| end.node == A || end.role == Role::Shard;
-            let is_pulse = packet.from.role == Role::Shard && packet.to.role == Role::Council;
-            is_cut_off(packet.from) != is_cut_off(packet.to) && !is_pulse
+            let is_heard = heard.contains(&packet.from.role) && packet.to.role == Role::Council;
+            is_cut_off(packet.from) != is_cut_off(packet.to) && !is_heard
         });
         let eviction = s.ask(Evict { session: SessionId { node: A, incarnation } });
         assert_eq!(s.within(15 * SECOND, eviction).await, Ok(()));

@@ -148,15 +148,3 @@ fn a_cluster_is_founded_at_the_level_of_its_release() {
     });
     world.shutdown();
 }
-
-/// An open bug: a session that has expired is taken for an unmount.
-#[test]
-fn an_upgrade_waits_for_a_mounted_workstation_that_is_cut_off() {
-    play_once(0, async |stage| {
-        reload(stage, &stage.nodes(), NEW).await;
-        reload(stage, &[A], OLD).await;
-        stage.world.isolate(&[A]);
-        stage.world.sleep(14 * SECOND).await;
-        assert!(stage.ask(FinishUpgrade(NEW)).await.is_err(), "the workstation is shut out");
-    });
-}

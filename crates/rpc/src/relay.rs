@@ -1,4 +1,4 @@
-//! A leader's way round a cut link: another node's shard role makes the call for it.
+//! A way round a cut link: another node's shard role makes the call for it.
 //!
 //! Once a peer has been silent, each call goes to it both directly and through a relay, until the
 //! direct one is answered first. Any call may arrive twice in any case.
@@ -6,9 +6,10 @@
 use std::{cell::RefCell, pin::pin, time::Duration};
 
 use baton_host::{Either, Map, race};
-use baton_rpc::{MapWatch, Rpc};
-use baton_wire::{Address, Call, NodeId, Role, ShardId, timing::HOLD};
+use baton_wire::{Address, Call, NodeId, Role, ShardId, shard::VIA, timing::HOLD};
 use serde::{Deserialize, Serialize};
+
+use crate::{MapWatch, Rpc};
 
 /// Whoever is called answers within [`HOLD`], so silence for this long means that it is not there.
 const ATTEMPT: Duration = HOLD.saturating_mul(2);
@@ -21,22 +22,27 @@ struct Via<C> {
 }
 
 impl<C: Call> Call for Via<C> {
-    const METHOD: u16 = 1000 + C::METHOD;
+    const METHOD: u16 = VIA + C::METHOD;
     const TO: Role = Role::Shard;
     type Reply = Option<C::Reply>;
 }
 
 /// Makes calls of this type for other shard roles.
 pub fn serve<C: Call>(rpc: &Rpc) {
+    serve_for::<C>(rpc, &[Role::Shard]);
+}
+
+/// The peer sees only the relay, so `senders` must all have the right to make the call themselves.
+pub fn serve_for<C: Call>(rpc: &Rpc, senders: &'static [Role]) {
     let relay = rpc.clone();
     rpc.serve(move |_, Via::<C> { node, request }| {
         let relay = relay.clone();
         async move { relay.call(node, &request, ATTEMPT).await.ok() }
     });
-    rpc.restrict(Via::<C>::METHOD, &[Role::Shard]);
+    rpc.restrict(Via::<C>::METHOD, senders);
 }
 
-/// One leader's routes.
+/// The routes of one shard's leader, or of one who asks it.
 pub struct Routes {
     rpc: Rpc,
     map: MapWatch,
@@ -52,9 +58,19 @@ impl Routes {
 
     /// Makes one attempt. After a failure, the next goes through another relay.
     pub async fn call<C: Call + Clone>(&self, node: NodeId, request: &C) -> Option<C::Reply> {
+        self.call_within(node, request, ATTEMPT).await
+    }
+
+    /// The same, with this long for the direct call.
+    pub async fn call_within<C: Call + Clone>(
+        &self,
+        node: NodeId,
+        request: &C,
+        timeout: Duration,
+    ) -> Option<C::Reply> {
         let peer = Address { node, role: C::TO };
         let direct = async {
-            let reply = self.rpc.call(node, request, ATTEMPT).await.ok()?;
+            let reply = self.rpc.call(node, request, timeout).await.ok()?;
             self.relays.borrow_mut().remove(&peer);
             Some(reply)
         };
