@@ -9,7 +9,7 @@ use baton_wire::{
         Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status, WriteOff, WriteOffDisks,
     },
     map::{DiskState, Standing},
-    timing::{DRIFT_MARGIN, WINDOW},
+    timing::{DRIFT_MARGIN, LEASE, WINDOW},
 };
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
@@ -106,9 +106,8 @@ pub struct Chosen {
 
 pub fn run(verb: Verb) -> Result<ExitCode> {
     match verb {
-        Verb::Drain { chosen, cancel: true, .. } | Verb::Maintenance { chosen, end: true } => {
-            chosen.run(reinstate)
-        }
+        Verb::Drain { chosen, cancel: true, .. } => chosen.run(reinstate),
+        Verb::Maintenance { chosen, end: true } => chosen.run(end_maintenance),
         Verb::Drain { chosen, keep, give_up, .. } => {
             chosen.run(async |admin, node| drain(admin, node, keep, give_up).await)
         }
@@ -175,13 +174,35 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool, give_up: bool) -> Result
     if keep {
         println!("Node {node} holds nothing now. Run this again without --keep to remove it.");
     } else {
-        admin.ask(&SetStanding { node, standing: Standing::Removed }).await??;
+        admin.ask_for_work(&SetStanding { node, standing: Standing::Removed }, LEASE).await??;
         println!("Node {node} has been removed, and may be switched off.");
     }
     Ok(())
 }
 
+/// A node has one standing, so maintenance would end a drain.
+async fn end_maintenance(admin: &Admin, node: NodeId) -> Result<()> {
+    if find(&admin.ask(&GetStatus).await?, node)?.info.standing == Standing::Draining {
+        println!(
+            "Node {node} is not in maintenance. Its drain lasts until `baton drain {node} --cancel`."
+        );
+        return Ok(());
+    }
+    reinstate(admin, node).await
+}
+
 async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
+    let status = admin.ask(&GetStatus).await?;
+    if let row = find(&status, node)?
+        && row.info.standing == Standing::Draining
+    {
+        ensure!(
+            row.is_drained(),
+            "node {node} is being drained; wait for that, or run `baton drain {node} --cancel` first"
+        );
+        println!("Node {node} has been drained, and may be stopped.");
+        return Ok(());
+    }
     let request = SetStanding { node, standing: Standing::Maintenance };
     admin.ask(&request).await?.with_context(|| format!("node {node} cannot be spared"))?;
     let (host, began) = (admin.rpc.host(), admin.rpc.host().now());
@@ -203,7 +224,7 @@ async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
 async fn evict(admin: &Admin, node: NodeId) -> Result<()> {
     match find(&admin.ask(&GetStatus).await?, node)?.session {
         Some(session) => {
-            admin.ask_for_work(&Evict { session }, baton_wire::timing::LEASE).await??;
+            admin.ask_for_work(&Evict { session }, LEASE).await??;
             println!("Node {node} is fenced: nothing that it had yet to save will be applied.");
         }
         None => println!("Node {node} has no session, so it holds no locks or tokens."),

@@ -12,6 +12,15 @@ use common::{
 use serde_json::Value;
 
 #[test]
+fn maintenance_does_not_undo_a_drain() {
+    let cluster = Cluster::up_with(&["--nodes", "6"]);
+    within(Duration::from_secs(30), || (status(&cluster)["safety"] == "safe").then_some(()));
+    cluster.sh("baton drain 5 --keep; baton maintenance 5; baton maintenance 5 --end");
+    let nodes = status(&cluster)["nodes"].to_string();
+    assert!(nodes.contains("drain"), "{nodes}");
+}
+
+#[test]
 fn a_node_is_replaced_by_a_new_one_without_an_error() {
     let cluster = Cluster::up();
     within(Duration::from_secs(30), || (status(&cluster)["safety"] == "safe").then_some(()));

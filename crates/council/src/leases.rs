@@ -46,6 +46,8 @@ pub struct Leases {
     shown: BTreeMap<NodeId, u64>,
     /// The map version when this leader took office. Its predecessors may have shown anyone that.
     inherited: u64,
+    /// The nodes that are about to be removed: each one's last session to be renewed, and when the bar lapses.
+    barred: BTreeMap<NodeId, (SessionId, Time)>,
 }
 
 #[derive(Default)]
@@ -82,7 +84,7 @@ impl Leases {
                     .insert(SessionId { node, incarnation }, Lease { windows, ..Lease::default() });
             }
         }
-        Self { sessions, shown: BTreeMap::new(), inherited: map.version }
+        Self { sessions, shown: BTreeMap::new(), inherited: map.version, barred: BTreeMap::new() }
     }
 
     pub fn overdue(&self) -> Overdue {
@@ -115,7 +117,8 @@ impl Leases {
     /// must wait until the map shows the session's expiry.
     #[must_use]
     pub fn renew(&mut self, session: SessionId, arrived: Time, map: &ClusterMap) -> bool {
-        let is_ending = |lease: &Lease| lease.expiring || lease.is_evicted;
+        let is_barred = self.barred.contains_key(&session.node);
+        let is_ending = |lease: &Lease| lease.expiring || lease.is_evicted || is_barred;
         if !map.has_expired(session) && is_ending(self.sessions.entry(session).or_default()) {
             return false;
         }
@@ -156,9 +159,18 @@ impl Leases {
         self.sessions.entry(session).or_default().is_evicted = true;
     }
 
+    /// Renews no later session of this one's node, unless a lease passes with no further call. Gives the
+    /// last that may be in use.
+    pub fn bar(&mut self, live: SessionId, now: Time) -> SessionId {
+        let (last, until) = self.barred.entry(live.node).or_insert((live, now));
+        *until = now + LEASE;
+        *last
+    }
+
     /// Counts time spent listening. Condemns the sessions whose leases ran out in it, and gives them.
     pub fn tick(&mut self, map: &ClusterMap, now: Time, listened: Duration) -> Vec<SessionId> {
         let mut lapsed = Vec::new();
+        self.barred.retain(|_, (_, until)| *until > now);
         for session in live_sessions(map) {
             self.sessions.entry(session).or_default();
         }

@@ -107,6 +107,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             from: &from,
             top: &top,
             verifies: args.verify,
+            clocks: provenance::Clocks::default(),
             vets_mounts,
             left_behind: &left_behind,
             unread: &unread,
@@ -140,6 +141,7 @@ struct Import<'a> {
     /// The destination.
     top: &'a Held,
     verifies: bool,
+    clocks: provenance::Clocks,
     vets_mounts: bool,
     left_behind: &'a Mutex<Tally>,
     /// How many earlier copies were judged by their attributes alone.
@@ -198,6 +200,7 @@ impl Import<'_> {
             }
         }
         self.each_child(path, original, |path, name, original| {
+            self.clocks.see(original);
             if original.metadata.is_dir() {
                 return self.directory(path, original, directory_in(&copy, name)?);
             }
@@ -216,10 +219,14 @@ impl Import<'_> {
 
     /// A file that is there already is never changed in place, since it may have other names.
     fn file(&self, original: &Held, dir: &Held, name: &OsStr) -> io::Result<Identity> {
+        let compare = |copy: &Held| {
+            self.clocks.await_next_tick(original);
+            copy::compare_contents(original, copy)
+        };
         if let Some(copy) = dir.child_if_any(name)?
             && copy::compare_attributes(original, &copy).is_ok()
             && let reads = (self.verifies || provenance::is_in_doubt(original, &copy))
-            && (!reads || copy::compare_contents(original, &copy).is_ok())
+            && (!reads || compare(&copy).is_ok())
             && self.stands_for(&copy, original)
         {
             self.unread.fetch_add((!reads).into(), Relaxed);
@@ -228,6 +235,7 @@ impl Import<'_> {
             return Ok(if lacks_mark { copy::attributes(original, copy)? } else { copy }.identity());
         }
         let copy = replace(dir, name, |draft| {
+            self.clocks.await_next_tick(original);
             let copy = copy::contents(original, draft, &self.pass.bar)?;
             copy::compare_contents(original, &copy)?;
             copy::attributes(original, copy)

@@ -4,7 +4,13 @@
 //! program can set an mtime back. So the nanoseconds of a copy's atime, which no read moves, are a hash
 //! of its original's inode number and ctime. An extended attribute would cost its readers a request.
 
-use std::os::unix::fs::MetadataExt;
+use std::{
+    collections::HashMap,
+    os::unix::fs::MetadataExt,
+    sync::Mutex,
+    thread,
+    time::{Duration, Instant},
+};
 
 use rustix::fs::Timespec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,6 +19,8 @@ use super::held::Held;
 
 /// A file up to this size takes about as long to look at as to read.
 const ALWAYS_READ: u64 = 64 * 1024;
+/// Twice the longest tick of the clock that Linux dates changes by.
+const TICK: Duration = Duration::from_millis(20);
 
 fn mark(Held { metadata, .. }: &Held) -> Option<i64> {
     let words = [metadata.ino().cast_signed(), metadata.ctime(), metadata.ctime_nsec()];
@@ -33,10 +41,40 @@ pub fn lacks_mark(original: &Held, copy: &Held) -> bool {
 
 /// Whether a copy with the right attributes must be read all the same.
 pub fn is_in_doubt(original: &Held, copy: &Held) -> bool {
-    let millis = |it: &Held| {
-        i128::from(it.metadata.ctime()) * 1000 + i128::from(it.metadata.ctime_nsec()) / 1_000_000
-    };
-    // A second change within one tick leaves the ctime as it is. Lustre's tick is a second.
-    let tick = if original.metadata.ctime_nsec() == 0 { 1000 } else { 10 };
-    mark(original) != Some(copy.metadata.atime_nsec()) || millis(original) + tick >= millis(copy)
+    mark(original) != Some(copy.metadata.atime_nsec())
+}
+
+/// What the ctimes that have been seen prove of the sources' clocks, which need not agree with ours.
+pub struct Clocks {
+    began: Instant,
+    /// For each device, the least that its clock can have shown then, in milliseconds.
+    earliest: Mutex<HashMap<u64, i128>>,
+}
+
+impl Default for Clocks {
+    fn default() -> Self {
+        Self { began: Instant::now(), earliest: Mutex::default() }
+    }
+}
+
+impl Clocks {
+    /// Gives the least time that has passed since it changed.
+    pub fn see(&self, Held { metadata, .. }: &Held) -> Duration {
+        let ctime =
+            i128::from(metadata.ctime()) * 1000 + i128::from(metadata.ctime_nsec()) / 1_000_000;
+        let proved = ctime - self.began.elapsed().as_millis().cast_signed();
+        let mut all = self.earliest.lock().expect("nothing here panics");
+        let earliest = all.entry(metadata.dev()).or_insert(proved);
+        *earliest = proved.max(*earliest);
+        Duration::from_millis((*earliest - proved).try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Call it before reading the original. A second change within one tick leaves the ctime as it is.
+    pub fn await_next_tick(&self, original: &Held) {
+        // Lustre keeps whole seconds.
+        let tick = TICK + Duration::from_secs((original.metadata.ctime_nsec() == 0).into());
+        if mark(original).is_some() {
+            thread::sleep(tick.saturating_sub(self.see(original)));
+        }
+    }
 }

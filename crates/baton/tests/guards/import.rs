@@ -169,6 +169,21 @@ fn a_catch_up_sees_a_large_file_that_was_changed_under_its_old_mtime() {
     );
 }
 
+/// With inodes of 128 bytes, ext4 keeps whole seconds. The `chmod` moves the copy's ctime on.
+#[test]
+fn a_catch_up_sees_a_second_change_within_the_sources_tick() {
+    run(
+        &Cluster::up(),
+        "mkdir src; mkfs.ext4 -q -I 128 image 16M; mount -o loop image src; trap 'umount -l src' EXIT
+        for n in 1 2 3; do
+            python3 -c 'import time; time.sleep(1.02 - time.time() % 1)'
+            mkdir src/$n; seq 20000 >src/$n/scene; baton import src/$n mnt/0/$n
+            echo new | dd of=src/$n/scene conv=notrunc; sleep 1.5; chmod u+r mnt/0/$n/scene
+            baton import src/$n mnt/0/$n; cmp src/$n/scene mnt/1/$n/scene
+        done",
+    );
+}
+
 #[test]
 fn a_catch_up_sees_look_alike_files_in_a_renamed_directory() {
     run(

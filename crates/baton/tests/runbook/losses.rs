@@ -152,6 +152,17 @@ fn the_backup_keeps_a_ruined_file_whose_path_another_has_taken() {
 }
 
 #[test]
+fn a_backup_that_loses_its_mount_deletes_nothing() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir tree/out; echo first > tree/out/1");
+    studio.back_up();
+    let ender = "rsync() { umount -fl $THEN || true; command rsync \"$@\"; }\n".to_owned();
+    fs::write(studio.dir().join("nightly"), ender + &recipe("Backing up", "NEW=failing")).unwrap();
+    studio.sh("echo second > tree/out/2; export THEN BACKUP LAST
+        if bash nightly; then false; fi; grep first vault/out/1");
+}
+
+#[test]
 fn a_lost_root_is_restored_and_the_backup_is_left_alone_until_then() {
     let studio = Studio::up(8);
     studio.back_up();

@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
-    Address, NodeId, Role,
+    Address, NodeId, Role, SessionId,
     admin::{
         Abandon, Denied, Evict, GetMap, GetStatus, Invite, InviteLimited, Safety, SetRebuildCap,
         SetStanding, Status, WriteOff, WriteOffDisks,
@@ -16,6 +16,7 @@ use baton_wire::{
 
 use super::{Answer, Leader, status::status};
 use crate::{
+    leases::live_sessions,
     messages::Stamp,
     plan,
     state::{Command, may_take_standing},
@@ -71,6 +72,12 @@ impl Leader {
         if standing == Standing::Draining && !self.others_have_room_for(node) {
             return Ok(Err(Denied::TooLittleRoom));
         }
+        let live = live_sessions(self.council.state().map()).find(|it| it.node == node);
+        if let Some(live) = live.filter(|_| standing == Standing::Removed) {
+            let last = self.leases.borrow_mut().bar(live, self.host().now());
+            self.stop_renewing(last);
+            self.council.until(|state| state.map().has_expired(last)).await;
+        }
         tracing::info!(%node, ?standing, "an operator changed a node's standing");
         self.log(Command::SetStanding(node, standing)).await
     }
@@ -102,8 +109,7 @@ impl Leader {
         self.confirm().await?;
         if self.council.state().is_live(session) {
             tracing::warn!(%session, "an operator is evicting a session");
-            self.leases.borrow_mut().evict(session);
-            self.rpc.cast(Address { node: session.node, role: Role::Mount }, &Forfeit { session });
+            self.stop_renewing(session);
         } else if !self.council.state().map().has_expired(session) {
             return Ok(Err(Denied::Unknown));
         }
@@ -113,6 +119,11 @@ impl Leader {
         };
         self.council.until(|state| has_settled(state.map())).await;
         Ok(Ok(()))
+    }
+
+    fn stop_renewing(&self, session: SessionId) {
+        self.leases.borrow_mut().evict(session);
+        self.rpc.cast(Address { node: session.node, role: Role::Mount }, &Forfeit { session });
     }
 
     pub async fn set_rebuild_cap(self: Rc<Self>, _: NodeId, asked: SetRebuildCap) -> Answer<()> {

@@ -14,7 +14,7 @@ use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
     Address, Call, Level, NodeId, Role, SessionId,
     admin::{GetMap, GetStatus, Status},
-    council::{Copies, Join, Joined, Led, Nudge, Renew, Soundness, StoreLoad},
+    council::{Copies, Forfeit, Join, Joined, Led, Nudge, Renew, Soundness, StoreLoad},
     map::{ClusterMap, DiskState, NodeInfo},
     timing::{RENEW_EVERY, WINDOW},
 };
@@ -198,11 +198,14 @@ impl Mount {
             hinted.suggest(from.node);
             woken.notify();
         });
+        let forfeited = Rc::new(Cell::new(None));
+        let told = forfeited.clone();
+        rpc.listen(move |_, Forfeit { session }| told.set(Some(session)));
         loop {
             let session = join(&link, &rpc).await;
             self.session.set(Some(session));
             let mut acknowledged = 0;
-            while !self.map.borrow().has_expired(session) {
+            while !self.map.borrow().has_expired(session) && forfeited.get() != Some(session) {
                 let (have, sent, nudge) = (self.map.borrow().version, world.now(), nudged.wait());
                 if !self.withholds_acknowledgement.get() {
                     acknowledged = have;

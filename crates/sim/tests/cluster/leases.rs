@@ -3,9 +3,10 @@
 use baton_sim::name;
 use baton_wire::{
     Address, Errno, Role, SessionId,
-    admin::Evict,
+    admin::{Evict, SetStanding},
     council::{Renew, WatchMap},
     fs::{Kind, Lock, LockFamily, LockMode},
+    map::Standing,
     shard::{Ask, Change, Detour, Request, Submit},
     token::Recall,
 };
@@ -404,16 +405,27 @@ fn in_a_minority_a_dozen_requests_in_a_row_fail_within_twenty_seconds() {
 
 #[test]
 fn an_evicted_mount_changes_nothing_though_neither_it_nor_the_shard_has_heard() {
-    evict_beyond_a_cut(&[Role::Shard]);
+    end_beyond_a_cut(Ending::Eviction, &[Role::Shard]);
 }
 
 #[test]
 fn an_evicted_mount_changes_nothing_though_its_renewals_arrive_and_their_answers_do_not() {
-    evict_beyond_a_cut(&[Role::Shard, Role::Mount]);
+    end_beyond_a_cut(Ending::Eviction, &[Role::Shard, Role::Mount]);
+}
+
+#[test]
+fn a_removed_mount_changes_nothing_though_neither_it_nor_the_shard_has_heard() {
+    end_beyond_a_cut(Ending::Removal, &[Role::Shard]);
+}
+
+#[derive(Clone, Copy)]
+enum Ending {
+    Eviction,
+    Removal,
 }
 
 /// What these roles send to the council still gets through.
-fn evict_beyond_a_cut(heard: &'static [Role]) {
+fn end_beyond_a_cut(ending: Ending, heard: &'static [Role]) {
     play(async move |s| {
         s.world.sleep(5 * SECOND).await;
         let ino = s.a.make(ROOT, &name("frame"), Kind::File, 0).await.unwrap();
@@ -423,8 +435,17 @@ fn evict_beyond_a_cut(heard: &'static [Role]) {
             let is_heard = heard.contains(&packet.from.role) && packet.to.role == Role::Council;
             is_cut_off(packet.from) != is_cut_off(packet.to) && !is_heard
         });
-        let eviction = s.ask(Evict { session: SessionId { node: A, incarnation } });
-        assert_eq!(s.within(15 * SECOND, eviction).await, Ok(()));
+        let end = async {
+            match ending {
+                Ending::Eviction => {
+                    s.ask(Evict { session: SessionId { node: A, incarnation } }).await
+                }
+                Ending::Removal => {
+                    s.ask(SetStanding { node: A, standing: Standing::Removed }).await
+                }
+            }
+        };
+        assert_eq!(s.within(15 * SECOND, end).await, Ok(()));
         let late = s.within(MINUTE, s.a.remove(ROOT, &name("frame"), false)).await;
         assert_eq!(late, Err(Errno::IO));
         s.release();
