@@ -16,6 +16,10 @@ The clock for passing the queue goes by the place too (`shard/src/leader/lock_qu
 
 Leaving the ticket in the queue was the other option. But the daemon cannot tell a call that will be restarted from one that has been given up, and that one must not get the lock.
 
-**Cost.** A number in each such request.
+**What failed.** The first form let a waiter come back ahead of one that had been [granted the lock early](passing-a-lock-early.md). Both then had it, and the tester's first case deadlocked.
+The leader now keeps it behind any waiter that it, or an earlier leader, may have told so. Keeping it behind every first waiter would starve a program whose timer is shorter than a turn.
+
+**Cost.** A number in each such request. No lock of the file is passed on early while one is being logged.
 
 **Tests.** `calls`: `lock_waits::a_waiter_with_an_interval_timer_passes_a_stuck_queue` has the second form, and failed before. `a_waiter_that_comes_back_has_its_old_place`, in `baton-shard`, has the order.
+The simulator's `waiters_that_keep_being_interrupted_get_their_turns_and_nobody_elses` failed with the first form.

@@ -71,7 +71,7 @@ impl Waiters {
         self.queued.insert(waiter.ticket, waiter);
         let (call, called) = oneshot::channel();
         let line = self.lines.entry((ino, waiter.lock.shape())).or_default();
-        line.insert((waiter.place, waiter.ticket), Some(call));
+        line.extend(waiter.place.map(|_| ((waiter.place, waiter.ticket), Some(call))));
         call_forward(line);
         called
     }
@@ -94,7 +94,9 @@ impl Waiters {
 }
 
 fn call_forward(line: &mut Line) {
-    for call in line.values_mut().take(ASKERS_MAX).filter_map(Option::take) {
+    // Those that have come back can share a place, and then any of them may be first.
+    let Some(&(last, _)) = line.keys().take(ASKERS_MAX).max() else { return };
+    for call in line.range_mut(..=(last, u64::MAX)).filter_map(|(_, call)| call.take()) {
         let _may_be_asking_already = call.send(());
     }
 }

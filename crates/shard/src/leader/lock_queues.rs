@@ -14,14 +14,14 @@ use baton_host::{Gate, Map, Permit, Time, race};
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{LockMode, LockShape},
-    shard::{Answer, Change, Detail, Refusal},
+    shard::{Answer, Change, Detail, Handoff, Refusal, ticket},
     token::Token,
 };
 
 use super::{Leader, Phase, facts::Report, waits::Waiting};
 use crate::state::{
     Command,
-    change::Order,
+    change::{Order, Receipt},
     locks::{Claim, Locks, Waiter},
 };
 
@@ -50,7 +50,7 @@ pub(super) struct KnownQueues {
 }
 
 impl KnownQueues {
-    pub(super) fn note_served(&mut self, tickets: &[u64]) {
+    fn note_served(&mut self, tickets: &[u64]) {
         if !self.locks.is_empty() {
             self.served.extend(tickets);
         }
@@ -142,6 +142,7 @@ impl Leader {
         self.await_early_grants(ino, &handoff.after).await;
         let ticket = self.heir_of(order)?;
         let heir = self.heirs.join(ticket);
+        self.passable.borrow_mut().remove(&ticket);
         self.ticket_waits.notify(&ticket);
         self.recall_from_holder(order);
         // In a file that holders take turns to change, the heir's write is about to come.
@@ -149,6 +150,41 @@ impl Leader {
             self.await_company().await;
         }
         Some(heir)
+    }
+
+    /// A waiter that comes back to its place must stay behind any that may have been granted early, by this
+    /// leader or an earlier one. No more are while the result is kept.
+    pub(super) fn readmit(&self, order: &mut Order) -> Option<Waiting<'_, Ino>> {
+        let Change::Lock { ino, handoff: Handoff { place: Some(place), .. }, .. } =
+            &mut order.change
+        else {
+            return None;
+        };
+        let (waiting, passable) = (self.records().locks(*ino).waiting, self.passable.borrow());
+        let promised = waiting.iter().filter(|it| !passable.contains(&it.ticket));
+        *place = promised.map(|it| it.place).fold(*place, u64::max);
+        Some(self.returning.join(*ino))
+    }
+
+    /// Logs an order. If it joins a queue, it counts as passable from before anyone can find it there.
+    pub(super) async fn propose_order(
+        self: &Rc<Self>,
+        order: Order,
+    ) -> Result<Option<Receipt>, Refusal> {
+        let may_queue = matches!(order.change, Change::Lock { wait: true, .. });
+        let ticket = may_queue.then(|| ticket(order.session, order.seq));
+        self.passable.borrow_mut().extend(ticket);
+        let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
+        if !matches!(receipt, Some(Receipt { outcome: Ok(Detail::Queued { .. }), .. })) {
+            ticket.inspect(|ticket| _ = self.passable.borrow_mut().remove(ticket));
+        }
+        Ok(receipt)
+    }
+
+    pub(super) fn note_served(&self, tickets: &[u64]) {
+        let mut passable = self.passable.borrow_mut();
+        tickets.iter().for_each(|ticket| _ = passable.remove(ticket));
+        self.known_queues.borrow_mut().note_served(tickets);
     }
 
     /// The waiter that will get the lock next even if this entry is lost with its leader. The sender
@@ -161,7 +197,10 @@ impl Leader {
         // Above this floor, a write that the holder gave up on could still land behind the heir's read.
         let floor = self.records().floors(order.session).unbuffered;
         let is_next = (order.abandoned_below..=order.seq).contains(&floor);
-        let may_pass = is_next && self.phase.get() == Phase::Serving && self.check().is_ok();
+        let may_pass = is_next
+            && !self.returning.has(&ino)
+            && self.phase.get() == Phase::Serving
+            && self.check().is_ok();
         may_pass.then(|| self.records().locks(ino).heir(&Claim { session: order.session, lock }))?
     }
 

@@ -124,6 +124,10 @@ pub struct Leader {
     ticket_waits: Waits<u64>,
     /// The tickets that may be granted early, while the unlocks before them are being logged.
     heirs: Waits<u64>,
+    /// The tickets that have joined a queue in this term, and have not been granted early.
+    passable: RefCell<baton_host::Set<u64>>,
+    /// The files to whose queues a waiter is coming back.
+    returning: Waits<Ino>,
     yielding: RefCell<Yielding>,
     lock_turns: RefCell<Map<Ino, baton_host::Gate>>,
     known_queues: RefCell<KnownQueues>,
@@ -194,6 +198,8 @@ impl Leader {
             starving: Waits::default(),
             ticket_waits: Waits::default(),
             heirs: Waits::default(),
+            passable: RefCell::default(),
+            returning: Waits::default(),
             yielding: RefCell::default(),
             lock_turns: RefCell::default(),
             known_queues: RefCell::default(),
@@ -317,7 +323,7 @@ impl Leader {
         self.proposing.notify();
         let outcome = self.group.propose(self.term, &command).await.map_err(|_| self.deposed())?;
         outcome.freed.iter().for_each(|ino| self.inode_waits.notify(ino));
-        self.known_queues.borrow_mut().note_served(&outcome.served);
+        self.note_served(&outcome.served);
         outcome.served.iter().for_each(|ticket| self.ticket_waits.notify(ticket));
         if outcome.recharged {
             self.quotas.report_soon();

@@ -18,7 +18,6 @@ use super::{
     tokens::{Keeps, Moves, Sender},
 };
 use crate::state::{
-    Command,
     change::{self, Evidence, Order, Receipt},
     draft::{Footprint, Stall},
     owners,
@@ -59,6 +58,7 @@ impl Leader {
         let (file, mut changing) = (owners::file_at_stake(&order.change), None);
         let _heir = self.hand_off(&order).await;
         let _turn = self.await_lock_turn(&order).await;
+        let _returning = self.readmit(&mut order);
         let deadline = self.host().now() + PATIENCE;
         loop {
             self.check()?;
@@ -199,7 +199,7 @@ impl Leader {
             self.watch_for_author(ino, session);
             self.weed_watchers(ino, session);
         }
-        let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
+        let receipt = self.propose_order(order).await?;
         match (receipt.as_ref().map(|receipt| &receipt.outcome), rewritten) {
             (Some(Ok(Detail::Made { attr, .. })), _) if is_create => {
                 self.acquaint(attr, session);

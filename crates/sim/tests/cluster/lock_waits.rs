@@ -1,6 +1,9 @@
 //! Queues for a lock that are long, or that meet an outage.
 
-use std::time::{Duration, Instant};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
 
 use baton_sim::{Mount, name};
 use baton_wire::{
@@ -113,5 +116,32 @@ fn a_wait_that_failed_leaves_its_owner_just_what_it_had() {
             async |mode, at| s.c.lock(c, range(mode, at, at), Duration::ZERO).await.is_ok();
         assert!(!is_free(Shared, 0).await && !is_free(Exclusive, 1).await);
         assert!(is_free(Shared, 1).await && is_free(Exclusive, 2).await);
+    });
+}
+
+/// A waiter that comes back to its place must not get ahead of one that has been granted the lock early.
+#[test]
+fn waiters_that_keep_being_interrupted_get_their_turns_and_nobody_elses() {
+    play(async |s| {
+        let ino = s.quiet_file("lock", text("")).await;
+        let (is_taken, turns) = (Cell::new(false), Cell::new(0));
+        let contend = async |(mount, number): (&Mount, u32)| {
+            let handle = mount.open(ino, true).await.unwrap();
+            let set = |mode, patience| mount.lock(handle, whole_file(handle.0, mode), patience);
+            let timer = if number % 4 == 0 { 10 * MILLI } else { MINUTE };
+            for round in 0..20 {
+                let (before, mut tries) = (turns.get(), 0..1000);
+                while let Err(error) = set(LockMode::Exclusive, timer).await {
+                    assert!(error == Errno::INTR && timer < MINUTE && tries.next().is_some());
+                }
+                assert!(!is_taken.replace(true), "two have the lock");
+                let passed = turns.replace(turns.get() + 1) - before;
+                assert!(passed < 120, "{passed} others went first");
+                s.world.sleep((1 + round % 4 * 10) * MILLI).await;
+                is_taken.set(false);
+                set(LockMode::Unlock, Duration::ZERO).await.unwrap();
+            }
+        };
+        join_all([&s.a, &s.b, &s.c].into_iter().cycle().zip(0..12).map(contend)).await;
     });
 }
