@@ -1,4 +1,4 @@
-# ledger-6: `copy_file_range` of an unchanged file gives `EPERM` across a crash (open)
+# ledger-6: `copy_file_range` of an unchanged file gives `EPERM` across a crash
 
 **Found by** an outside tester of clients' histories under faults (a model).
 
@@ -9,6 +9,11 @@ With a pause in place of the crash it succeeds.
 
 **Cause,** by reading. After a crash the kernel's size is unknown, from 0 up. `vouch_for_size` (`fuse-coherence/src/lapse.rs`) then counts all of the file as hidden, and `check_copy` (`fuse/src/ops/gate/copies.rs`) refuses.
 
-**Not fixed yet.** The fix to try: peek at the kernel's size before the first refresh after a crash.
+**Fix.** The successor peeks at the kernel's size before it first tells a file's attributes (`measure_after_crash`). Only what lies beyond that was hidden.
 
-**Test.** `restart`: `copies::a_copy_of_an_unchanged_file_waits_through_a_crash`, which is expected to fail.
+That would be wrong for a copy that was still at the gate from an earlier lapse, whose refresh had raised the size. So it is done only if the supervisor found the gate open and empty at the crash.
+It says so in its list of holders, since a crash's handover is written at a level that older releases can read.
+
+**Cost.** One peek for each file that was open for reading at a crash.
+
+**Test.** `restart`: `copies::a_copy_of_an_unchanged_file_waits_through_a_crash`, which was an expected failure.

@@ -1,4 +1,4 @@
-# record-2: stopping a node that is cut off gives its waiting readers `EPERM` (open)
+# record-2: stopping a node that is cut off gives its waiting readers `EPERM`
 
 **Found by** an outside tester of clients' histories under faults (a model).
 
@@ -9,6 +9,9 @@
 **Cause,** by reading. `stop` (`fuse/src/life.rs`) ends the connection with calls still at the gate. The kernel then cannot open their files for the event, and refuses them by itself.
 The supervisor's own ending answers them first (`answer_waiters`, `fuse/src/supervisor/ending.rs`), but a stop does not.
 
-**Not fixed yet.** The fix to try: from the start of a stop, answer each call at the gate with `EIO`, and empty the gate just before the unmount.
+**Fix** (`empty_gate`, `fuse/src/ops/gate.rs`). Just before the unmount, a stop fails every call at the gate with `EIO`. If it has poisoned all the open files it opens the gate first, so that later calls fail by themselves.
+Failing calls from the start of a stop was not chosen: on a node in touch they would have succeeded.
 
-**Test.** `restart`: `copies::stopping_a_node_that_is_cut_off_gives_no_reader_eperm`, which is expected to fail.
+**Cost.** A stop can take 2 s longer.
+
+**Test.** `restart`: `copies::stopping_a_node_that_is_cut_off_gives_no_reader_eperm`, which was an expected failure.

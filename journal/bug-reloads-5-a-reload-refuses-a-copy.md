@@ -1,4 +1,4 @@
-# reloads-5: a planned reload gives `copy_file_range` `EPERM` (open)
+# reloads-5: a planned reload gives `copy_file_range` `EPERM`
 
 **Found by** an outside tester of reloads (a model).
 
@@ -9,6 +9,10 @@
 **Cause,** by reading. A reload doubts every open file, and shuts the gate. `vouch_for_size` (`fuse-coherence/src/lapse.rs`) records any growth between the doubt and the refresh as hidden, even if the doubt never fell due, or this node wrote the bytes.
 `check_copy` (`fuse/src/ops/gate/copies.rs`) then refuses a copy that begins there.
 
-**Not fixed yet.** The fix to try: record hidden bytes only if the doubt had fallen due, as `Writers::refreshed` does, and hand the window's end to the successor.
+**Fix.** Bytes count as hidden only if the refresh ends after other nodes have stopped waiting for it. From level 8 the handover has that time. A reload that outlasts it, 1.6 to 2 s, is a lapse like any other
+([K3](bug-k3-old-size-and-pages.md)). In a development build a reload took about 0.3 s.
 
-**Test.** `restart`: `copies::copies_of_a_growing_file_go_on_through_reloads`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `restart`: `copies::copies_of_a_growing_file_go_on_through_reloads`. With the fix it passed 4 runs of 5. The other was on a machine with a load of over 100, and we did not find out whether a reload outlasted its window.
+Since any such reload fails the test, it stays among the expected failures, under K3.

@@ -1,4 +1,4 @@
-# stress-4: read-ahead on a stalled holder's files blocks other files (open)
+# stress-4: read-ahead on a stalled holder's files blocks other files
 
 **Found by** an outside tester of stress and shortages (a model).
 
@@ -8,6 +8,9 @@
 
 **Cause.** Each read-ahead keeps its page locked until the holder's lease ends. Purges of those files wait for the pages, and a mount has 64 threads for all purges (`page_threads`, `fuse-coherence/src/lib.rs`). In three samples all 64 were in `folio_wait_bit_common`.
 
-**Not fixed yet.** The fix to try: do not count a thread that is behind a waiting read against its pool's limit, or keep such a file's purge back until its read has ended.
+**Fix** (`leave_to_stick`, `fuse-coherence/src/pages.rs`). At most 32 purges may start behind a held read. The others wait without a thread until those reads have ended.
+A thread for each was not chosen: that is thousands, on a machine whose jobs need them.
 
-**Test.** It has none. A draft showed a wait of 11 s with 9,000 files, and none with 3,000. It took 50 s and 18,000 descriptors, which is too heavy to run beside other tests.
+**Cost.** A purge that has waited starts up to 250 ms after its read has ended.
+
+**Test.** `mappings`: `crowds::purges_that_wait_for_a_stalled_holder_leave_threads_for_other_files`. Without the limit the other file took 8.4 s. In the finder's case, with 9,000 files, the longest call now took 1.7 s.

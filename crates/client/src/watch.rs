@@ -472,9 +472,25 @@ impl Client {
         });
     }
 
+    /// Whether each of the file's handles has been fenced, and cannot read. Nothing then rests on the kernel's size or
+    /// pages, so after a lapse it can wait for its next `open`, like a file that is closed.
+    pub fn is_only_open_in_vain(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| {
+            let (files, fenced) = (self.0.files.borrow(), self.fenced_handles(ino));
+            let only_writes = |it: &_| files.even_if_failed(*it).is_ok_and(|it| !it.access.read);
+            !fenced.is_empty()
+                && !file.is_being_opened()
+                && fenced.len() == file.handles.get()
+                && fenced.iter().all(only_writes)
+        })
+    }
+
     /// Refreshes those of these files that are open, and gives those for which that failed.
     async fn refresh_in_turns(&self, inos: Vec<Ino>) -> Vec<Ino> {
         let refresh = async |ino| {
+            if self.is_only_open_in_vain(ino) {
+                return None;
+            }
             let is_unknown = self.file_if_open(ino)?.freshness.get().accounted.here == 0;
             if !is_unknown {
                 return self.0.kernel.refresh(ino).await.is_err().then_some(ino);

@@ -30,6 +30,8 @@ pub struct Handover {
     victims: Victims,
     retries: Retries,
     callers: Set<u32>,
+    #[serde(with = "baton_wire::Since::<8>")]
+    sure_until: u64,
 }
 
 impl Handover {
@@ -59,7 +61,7 @@ impl Handover {
             }
         }
         let (victims, (twins, retries)) = (Victims::after_crash(entries), Default::default());
-        Self { door, inodes, nodes, twins, victims, retries, callers }
+        Self { door, inodes, nodes, twins, victims, retries, callers, sure_until: 0 }
     }
 }
 
@@ -103,12 +105,23 @@ impl Caches {
             victims: self.victims.borrow().clone(),
             retries: self.retries.borrow().clone(),
             callers: self.callers.borrow().clone(),
+            sure_until: self.sure_until().0,
         }
     }
 
     pub fn take_over(&mut self, from: Handover) {
-        let Handover { door, mut inodes, mut nodes, mut twins, victims, mut retries, callers } =
-            from;
+        let Handover {
+            door,
+            mut inodes,
+            mut nodes,
+            mut twins,
+            victims,
+            mut retries,
+            callers,
+            sure_until,
+        } = from;
+        self.doubts.get_mut().inherited_until = baton_host::Time(sure_until);
+        self.doubts.get_mut().may_measure = self.watch.get_mut().inherited_clear_gate();
         twins.take_over();
         retries.take_over(self.host.now());
         self.door.rename(door);

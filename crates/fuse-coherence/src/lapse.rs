@@ -13,7 +13,7 @@ use baton_host::{Map, Set, Time};
 use baton_wire::Ino;
 
 use self::writers::Writers;
-use crate::{Caches, Tick, shared::table::Uses};
+use crate::{Caches, Inode, Tick, shared::table::Uses};
 
 #[derive(Default)]
 pub struct Doubts {
@@ -23,17 +23,24 @@ pub struct Doubts {
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
     /// that the latest lapse has hidden.
     moved: Map<Ino, Range<u64>>,
+    /// The kernel's sizes as a crash left them, until the first refresh.
+    measured: Map<Ino, u64>,
+    pub(crate) may_measure: bool,
     writers: Map<Ino, Writers>,
     /// For each thread that has been answered since a file was doubted, the least that its size was then.
     callers: Map<Ino, Map<u32, u64>>,
     /// The files for whose sake the gate stays shut after their doubts have ended.
     guarded: Set<Ino>,
+    /// Until then other nodes were bound to wait for the last daemon.
+    pub(crate) inherited_until: Time,
 }
 
 struct Doubt {
     since: Tick,
     /// The least and the most that the kernel's size may be.
     sizes: (u64, u64),
+    /// Whoever changes the file before then waits for its refresh.
+    due: Time,
 }
 
 impl Caches {
@@ -53,7 +60,8 @@ impl Caches {
         for (ino, inode) in self.inodes.borrow().iter() {
             if inode.handles > 0 && concerns(*ino) {
                 let sizes = (inode.least_size(), inode.largest_size());
-                doubts.files.entry(*ino).or_insert(Doubt { since, sizes }).since = since;
+                let due = watch.heard_until().max(doubts.inherited_until);
+                doubts.files.entry(*ino).or_insert(Doubt { since, sizes, due }).since = since;
                 doubts.callers.remove(ino);
                 if let Some(writers) = doubts.writers.get_mut(ino) {
                     writers.doubt(watch.heard_until());
@@ -69,7 +77,8 @@ impl Caches {
     pub fn doubt_at_once(&self, ino: Ino) {
         self.doubt_open_files(|it| it == ino);
         let mut doubts = self.doubts.borrow_mut();
-        if doubts.files.contains_key(&ino) {
+        if let Some(doubt) = doubts.files.get_mut(&ino) {
+            doubt.due = Time(0);
             doubts.due = doubts.due.min(Some(self.host.now()));
             self.watch.borrow().doubt_from(doubts.due);
         }
@@ -91,16 +100,38 @@ impl Caches {
         self.watch.borrow().keep_gate_shut(!guarded.is_empty());
     }
 
+    /// Call it before a file's attributes are told for the first time after a crash. Until then the kernel has the
+    /// size that calls have gone by, and no bytes below that were hidden from them.
+    pub async fn measure_after_crash(&self, ino: Ino) {
+        if self.is_unmeasured(ino)
+            && let Some(seen) = Box::pin(self.door.peek(ino)).await
+            && self.is_unmeasured(ino)
+        {
+            self.doubts.borrow_mut().measured.insert(ino, seen.size);
+        }
+    }
+
+    pub(crate) fn is_unmeasured(&self, ino: Ino) -> bool {
+        let is_untouched =
+            |it: &mut Inode| it.readers > 0 && !it.is_known() && it.least_size() == 0;
+        self.with_inode(ino, is_untouched) == Some(true)
+            && self.doubts.borrow().may_measure
+            && !self.doubts.borrow().measured.contains_key(&ino)
+    }
+
     /// A refresh that began then has succeeded.
     pub fn vouch_for_size(&self, ino: Ino, began: Tick) {
-        let Some(&Doubt { since, sizes }) = self.doubts.borrow().files.get(&ino) else { return };
+        let Some(&Doubt { since, sizes, due }) = self.doubts.borrow().files.get(&ino) else {
+            return;
+        };
         if began <= since {
             return;
         }
         let size = self.with_inode(ino, |inode| inode.told().size).unwrap_or_default();
         let mut doubts = self.doubts.borrow_mut();
-        if sizes != (size, size) || doubts.moved.contains_key(&ino) {
-            doubts.moved.insert(ino, sizes.0..size);
+        let least = doubts.measured.remove(&ino).unwrap_or(sizes.0);
+        if due <= self.host.now() && (sizes != (size, size) || doubts.moved.contains_key(&ino)) {
+            doubts.moved.insert(ino, least..size);
         }
         if let Some(writers) = doubts.writers.get_mut(&ino) {
             writers.refreshed(sizes, size, self.host.now());
@@ -109,10 +140,15 @@ impl Caches {
         self.end_doubt(&mut doubts, ino);
     }
 
-    /// The file's last handle has gone. The next `open` gives the kernel its size.
-    pub(crate) fn forget_doubt(&self, ino: Ino) {
+    /// The file has no handle left that works. The next `open` gives the kernel its size.
+    pub fn forget_doubt(&self, ino: Ino) {
         let mut doubts = self.doubts.borrow_mut();
         doubts.moved.remove(&ino);
+        doubts.measured.remove(&ino);
+        if let Some(writers) = doubts.writers.get_mut(&ino) {
+            writers.forget_doubt();
+            self.publish_due(ino, writers);
+        }
         doubts.callers.remove(&ino);
         self.end_doubt(&mut doubts, ino);
     }

@@ -35,7 +35,7 @@ use baton_fuse_proto::request::Node;
 use baton_fuse_sys::{
     device::Device, guard::Guard, init::Features, pool::Pool, witness::WriteBacks,
 };
-use baton_host::{Host, Map, Set, Signal, Task, Time};
+use baton_host::{Gate, Host, Map, Set, Signal, Task, Time};
 use baton_wire::Ino;
 
 pub use attributes::{Change, DEPTH_MAX};
@@ -117,6 +117,7 @@ pub struct Caches {
     /// Separate, because the jobs of one kind may wait for those of another.
     name_threads: Pool,
     page_threads: Pool,
+    stuck_purges: Gate,
     /// For the purges that go round held reads. Those reads wait for them, and other purges wait for the
     /// reads, so they must never queue. Each that is stuck has met another read, which bounds them.
     bypass_threads: Pool,
@@ -173,6 +174,7 @@ impl Caches {
             refreshes_changed: Signal::default(),
             name_threads: Pool::new("fuse-names", device.clone()),
             page_threads: Pool::new("fuse-pages", device.clone()),
+            stuck_purges: Gate::new(pages::STUCK_PURGES_MAX),
             bypass_threads: Pool::at_most(usize::MAX, "fuse-bypass", device.clone()),
             rise_threads: Pool::at_most(size::rises::RISERS_MAX, "fuse-rise", device.clone()),
             borrowers: Pool::new("fuse-borrow", device.clone()),

@@ -17,10 +17,11 @@ use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use baton_fuse_sys::{
     caller,
+    device::Device,
     look::{self, Unseen},
     stack::{self, Changer},
 };
-use baton_host::{Either, race};
+use baton_host::{Either, Permit, race};
 use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
 use bytes::Bytes;
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
@@ -33,6 +34,8 @@ use crate::{
 
 /// A closed file up to this size is purged on the spot, in under a millisecond.
 const INLINE_PURGE_MAX: u64 = 4 << 20;
+/// Half of the threads that there are for purges.
+pub(crate) const STUCK_PURGES_MAX: u64 = 32;
 /// How long a knock may take before we peek at what it has done. This doubles each time.
 pub(crate) const KNOCK_PATIENCE: Duration = Duration::from_millis(1);
 
@@ -59,6 +62,7 @@ impl Caches {
         if self.twins.borrow().cropped_below(attr.ino, attr.size).is_some()
             || self.is_open_out_of_touch(attr.ino)
             || self.clashes_with_lifetime(attr)
+            || self.is_unmeasured(attr.ino)
         {
             return false;
         }
@@ -92,6 +96,7 @@ impl Caches {
         need: Need,
     ) -> Result<bool, Errno> {
         let ino = attr.ino;
+        self.measure_after_crash(ino).await;
         let superseded = || self.with_inode(ino, |i| i.supersedes(attr, since)) == Some(true);
         if superseded() {
             return Ok(false);
@@ -371,9 +376,16 @@ impl Caches {
             return;
         }
         let (caches, began) = (self.clone(), self.tick());
-        let purge = self.page_threads.run(move |device| device.drop_pages(ino, 0, 0));
+        let drop_all = move |device: &Device| device.drop_pages(ino, 0, 0);
+        let purge = self.last_held_read(ino).is_none().then(|| self.page_threads.run(drop_all));
         self.host.spawn(async move {
-            purge.await;
+            match purge {
+                Some(purge) => purge.await,
+                None => {
+                    let _leave = caches.leave_to_stick(ino).await;
+                    caches.page_threads.run(drop_all).await
+                }
+            };
             caches.with_inode(ino, |inode| {
                 inode.purging = inode.purging.saturating_sub(1);
                 inode.has_unclaimed_pages &= inode.purging > 0;
@@ -381,6 +393,12 @@ impl Caches {
             caches.progress.notify();
             caches.forget_twins(ino, 0..u64::MAX, began).await;
         });
+    }
+
+    /// A purge sticks at the page of a held read, which may be waiting for a dead node's lease. Only so many may,
+    /// or they would take the threads of all other files. The rest wait here until the present reads have ended.
+    async fn leave_to_stick(&self, ino: Ino) -> Either<Permit, ()> {
+        race(self.stuck_purges.enter(1), self.outwait_held_reads(ino)).await
     }
 
     pub async fn purged(&self, ino: Ino) {

@@ -139,7 +139,7 @@ impl Gate {
         buffer[..len].as_chunks().0.iter().map(waiter).collect()
     }
 
-    fn has_waiters(&self) -> bool {
+    pub fn has_waiters(&self) -> bool {
         poll(&mut [PollFd::new(self, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 

@@ -15,6 +15,7 @@
 //! The programs see every page of the machine, so they are attached only while they are needed.
 //! All that they know is in their maps, which a successor takes over from a [`Shelf`].
 
+mod appends;
 mod programs;
 mod write_backs;
 
@@ -29,7 +30,7 @@ use baton_wire::Ino;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use self::programs::{Author, Layout};
-pub use self::write_backs::WriteBacks;
+pub use self::{appends::Appends, write_backs::WriteBacks};
 use crate::{
     bpf::{Btf, Map, MapKind, Program},
     device::Device,
@@ -135,6 +136,21 @@ enum Listing {
     NoRequest,
     Another,
     Done,
+}
+
+/// Runs the program along the request's bucket, and gives what it says of that request.
+fn search_request(program: &Program, device: &Device, unique: u64) -> io::Result<u32> {
+    let bucket = unique.wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - BUCKET_BITS);
+    for _ in 0..WALKS_MAX {
+        for place in 0.. {
+            match program.run(&[device.as_raw_fd() as u64, bucket, place, unique])? {
+                found if found == Listing::NoRequest as u32 => break,
+                found if found == Listing::Another as u32 => {}
+                found => return Ok(found),
+            }
+        }
+    }
+    Err(io::Error::other("a request is not in the kernel's table"))
 }
 
 /// The pages of a write through the page cache in which programs do not see its bytes, by their places in it.
@@ -293,33 +309,17 @@ impl Witness {
         device: &Device,
         unique: u64,
     ) -> io::Result<Vec<Pin>> {
-        let bucket = unique.wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - BUCKET_BITS);
-        for _ in 0..WALKS_MAX {
-            if let Some(pins) = self.list_bucket(program, device, bucket, unique)? {
-                return Ok(pins);
-            }
-        }
-        Err(io::Error::other("a request is not in the kernel's table"))
+        search_request(program, device, unique)?;
+        Ok(std::iter::from_fn(|| self.maps.pins.take(&())).collect())
     }
 
-    /// A `unique` of 0 stands for every request. `None` if there is no such request.
-    fn list_bucket(
-        &self,
-        program: &Program,
-        device: &Device,
-        bucket: u64,
-        unique: u64,
-    ) -> io::Result<Option<Vec<Pin>>> {
-        let (device, mut pins) = (device.as_raw_fd() as u64, None::<Vec<Pin>>);
+    fn list_bucket(&self, program: &Program, device: &Device, bucket: u64) -> io::Result<Vec<Pin>> {
+        let (device, mut pins) = (device.as_raw_fd() as u64, Vec::new());
         for place in 0.. {
-            let found = program.run(&[device, bucket, place, unique])?;
-            if found == Listing::Done as u32 {
-                let queued = std::iter::from_fn(|| self.maps.pins.take(&()));
-                pins.get_or_insert_default().extend(queued);
-            }
-            if found == Listing::NoRequest as u32 || unique != 0 && pins.is_some() {
+            if program.run(&[device, bucket, place, 0])? == Listing::NoRequest as u32 {
                 break;
             }
+            pins.extend(std::iter::from_fn(|| self.maps.pins.take(&())));
         }
         Ok(pins)
     }
@@ -328,10 +328,7 @@ impl Witness {
     fn own_pins(&self, device: &Device) -> io::Result<baton_host::Map<Address, u64>> {
         let (mut counts, mut seen) = (baton_host::Map::default(), Set::default());
         for bucket in 0..1 << BUCKET_BITS {
-            for pin in self
-                .list_bucket(&self.programs[Self::LIST_PINS], device, bucket, 0)?
-                .unwrap_or_default()
-            {
+            for pin in self.list_bucket(&self.programs[Self::LIST_PINS], device, bucket)? {
                 // A walk that goes astray can meet a request twice.
                 let is_new = seen.insert((pin.unique, pin.place));
                 *counts.entry(pin.page).or_default() += u64::from(is_new);

@@ -49,6 +49,7 @@ const FIRST_VERSION: u64 = 1;
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
 const BIRTHS_LIMIT: Duration = Duration::from_secs(1);
+const GATE_LIMIT: Duration = Duration::from_secs(2);
 const SAVE_POLL: Duration = Duration::from_millis(10);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
@@ -426,8 +427,11 @@ impl Mount {
     async fn stop(&mut self) {
         self.save_births().await;
         let wound_down = self.session.wind_down(PATIENCE).await;
+        let is_poisoned = self.caches.purge_last_pages().await;
+        let emptied = self.caches.host.timeout(GATE_LIMIT, self.filesystem.empty_gate(is_poisoned));
+        race(self.session.serve_only_gate(), emptied).await;
         let holders = &self.filesystem.holders;
-        if self.caches.purge_last_pages().await && wound_down.is_ok() {
+        if is_poisoned && wound_down.is_ok() {
             holders.estate.note_purged();
         }
         let must_stay = geteuid().is_root() && holders.are_any(&self.client);

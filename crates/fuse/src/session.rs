@@ -53,6 +53,16 @@ impl Session {
         self.read(false).await
     }
 
+    /// Answers only the thread that takes calls from the gate. Any other reply could bring a page or a size back.
+    pub async fn serve_only_gate(&mut self) -> io::Result<()> {
+        while let Some((message, _)) = self.connection.next().await? {
+            if let Some((request, op)) = request::decode(message) {
+                self.server.filesystem.answer_taker(&request, &op);
+            }
+        }
+        Ok(())
+    }
+
     /// Serves requests that a predecessor had read.
     pub fn replay(&self, messages: Vec<Bytes>) {
         self.server.replay(messages);

@@ -80,6 +80,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
 
     watch_over(table, &device, &purger, &mut warden, &alarm);
 
+    let was_gate_clear = warden.is_open() && warden.gate().is_some_and(|it| !it.has_waiters());
     if device.is_connected() {
         warden.set_open(false);
     }
@@ -93,7 +94,10 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         && device.is_connected()
         && let Some((handover, ready_at)) =
             legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
-        && warden.hold_appends_for_successor(shared).inspect_err(cannot_keep).is_ok()
+        && warden
+            .hold_appends_for_successor(shared, was_gate_clear)
+            .inspect_err(cannot_keep)
+            .is_ok()
     {
         warden.fail_its_waiters(table);
         thread::sleep(ready_at - now());

@@ -264,7 +264,7 @@ fn an_asynchronous_call_that_declines_to_append_lands_at_its_offset() {
     decline_to_append(|file, bytes, flags| aio_write(file, bytes, 0, flags));
 }
 
-/// An open bug: this is the very request of an ordinary append.
+/// This is the very request of an ordinary append.
 #[test]
 fn a_hidden_call_that_declines_to_append_lands_at_its_offset() {
     decline_to_append(|file, bytes, flags| Ring::holding(file)?.write(bytes, 0, flags));
@@ -400,4 +400,17 @@ assert ctypes.CDLL(None).mprotect(guard, MIB, 0) == 0
 append([guarded], record, MIB, 3 * MIB)
 resource.setrlimit(resource.RLIMIT_FSIZE, (len(log) + 2 * MIB + 5, -1))
 append([record], record, 2 * MIB + 5, 2 * MIB + 5)'"#);
+}
+
+#[test]
+fn a_rings_write_at_the_old_end_is_not_refused() {
+    let cluster = Cluster::up();
+    for (flags, expected) in [(0, "MINErs\n"), (libc::RWF_APPEND, "theirs\nMINE")] {
+        let [here, there] = [1, 2].map(|node| cluster.mount(node).join(flags.to_string()));
+        let (file, mut other) = (File::create(&here).unwrap(), appender(&there));
+        let Ok(ring) = Ring::holding(&file) else { return };
+        other.write_all(b"theirs\n").unwrap();
+        ring.write(b"MINE", 0, flags).unwrap();
+        assert_eq!(fs::read_to_string(&there).unwrap(), expected);
+    }
 }

@@ -196,7 +196,6 @@ fn rings_on_two_nodes_lengthen_one_file_side_by_side() {
     (0..RECORDS).for_each(|number| check(&reader, number));
 }
 
-/// An open bug: every offset between the former ends is taken for a possible append.
 #[test]
 fn a_ring_can_write_inside_a_file_that_another_node_has_lengthened_twice() {
     let cluster = Cluster::up();

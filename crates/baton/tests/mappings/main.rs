@@ -4,6 +4,7 @@
 mod circles;
 #[path = "../common/mod.rs"]
 mod common;
+mod crowds;
 mod cuts;
 mod gate;
 mod holes;

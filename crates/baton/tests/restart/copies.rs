@@ -1,4 +1,4 @@
-//! Reads and copies that wait at the gate while a daemon comes or goes. All these are open bugs.
+//! Reads and copies that wait at the gate while a daemon comes or goes.
 
 use std::{
     fs::{self, File},
@@ -12,7 +12,7 @@ use rustix::fs::copy_file_range;
 
 use crate::{common::gate::await_lapse, crashes::START, farm::Farm, frame::open};
 
-/// Any growth during a reload counts as hidden from the kernel.
+/// An open bug: it fails if a reload outlasts the window.
 #[test]
 fn copies_of_a_growing_file_go_on_through_reloads() {
     const REST: Duration = Duration::from_millis(50);
@@ -45,7 +45,6 @@ fn copies_of_a_growing_file_go_on_through_reloads() {
     });
 }
 
-/// After a crash all of a file counts as hidden from the kernel.
 #[test]
 fn a_copy_of_an_unchanged_file_waits_through_a_crash() {
     let farm = Farm::up();
@@ -62,7 +61,6 @@ fn a_copy_of_an_unchanged_file_waits_through_a_crash() {
     });
 }
 
-/// A stop leaves the calls at the gate for the kernel to refuse.
 #[test]
 fn stopping_a_node_that_is_cut_off_gives_no_reader_eperm() {
     let farm = Farm::up();

@@ -49,6 +49,10 @@ impl Writers {
         (missed.old_sizes, missed.size) = (start.min(least)..=end.max(most).max(size), size);
     }
 
+    pub fn forget_doubt(&mut self) {
+        (self.due, self.missed) = (None, None);
+    }
+
     fn earliest_due(&self) -> Option<Time> {
         self.missed.as_ref().map(|missed| missed.due).or(self.due)
     }

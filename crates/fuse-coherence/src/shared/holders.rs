@@ -73,7 +73,18 @@ impl Holders {
         self.0.as_ref().map_or(Some(Holder::UNLISTED), |list| list.get(&ino).copied())
     }
 
-    pub fn write(table: &File, list: impl Iterator<Item = (Ino, Holder)>) -> io::Result<()> {
+    /// Whether the gate was open as the daemon ended, and no call was left there from an earlier lapse. The list
+    /// then has the door, which an older release ignores.
+    pub fn was_gate_clear(&self) -> bool {
+        self.0.as_ref().is_some_and(|list| list.contains_key(&crate::DOOR))
+    }
+
+    pub fn write(
+        table: &File,
+        list: impl Iterator<Item = (Ino, Holder)>,
+        was_gate_clear: bool,
+    ) -> io::Result<()> {
+        let list = list.chain(was_gate_clear.then_some((crate::DOOR, Holder::UNLISTED)));
         let mut pairs = Vec::from_iter(list.map(|(ino, holder)| [ino.0, holder.0]));
         pairs.push([pairs.len() as u64, LIST_MARK]);
         table.write_all_at(pairs.as_bytes(), table.metadata()?.len())

@@ -159,6 +159,10 @@ impl Watch {
         std::mem::take(&mut self.inherited)
     }
 
+    pub fn inherited_clear_gate(&self) -> bool {
+        self.inherited.was_gate_clear()
+    }
+
     pub fn remove(&mut self, slot: u32) {
         self.set_uses(slot, Uses::default());
         self.shared.table().slots[slot as usize].store(0, SeqCst);

@@ -23,6 +23,9 @@ const DIRTY_PATIENCE: Duration = WINDOW.saturating_mul(2);
 /// The same for the last page, which is no reason to fail.
 const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(20);
 
+/// Thousands of files may be waiting for one lease.
+const PAUSE_MAX: Duration = Duration::from_millis(250);
+
 /// What an inode records for all this.
 #[derive(Clone, Debug, Default)]
 pub struct Refreshes {
@@ -308,6 +311,17 @@ impl Caches {
     /// Where the highest of the held reads begins.
     pub(crate) fn last_held_read(&self, ino: Ino) -> Option<u64> {
         self.with_refreshes(ino, |it| it.held.iter().map(|(pages, _)| pages.start).max())?
+    }
+
+    /// Waits until none of the pages that are held now is held any more.
+    pub(crate) async fn outwait_held_reads(&self, ino: Ino) {
+        let mut pause = LOOK_EVERY;
+        for (pages, _) in self.with_refreshes(ino, |it| it.held.clone()).unwrap_or_default() {
+            while self.has_held_read(ino, pages.clone()) {
+                self.host.sleep(pause).await;
+                pause = PAUSE_MAX.min(2 * pause);
+            }
+        }
     }
 
     pub fn hold_read(&self, ino: Ino, pages: Range<u64>) -> HeldRead<'_> {

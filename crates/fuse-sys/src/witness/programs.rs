@@ -256,8 +256,7 @@ impl Author<'_> {
         })
     }
 
-    /// The program is run with the device's descriptor, a bucket of its table, a place in that, and the
-    /// unique number that the request there must have, or 0. It gives a [`Listing`]. If the request has
+    /// The program [finds a request](find_request), and gives a [`Listing`]. If the request has
     /// this flag, it queues a [`Pin`] for each page, in `R9`, that `select` does not skip.
     fn for_each_page(
         &self,
@@ -265,21 +264,8 @@ impl Author<'_> {
         select: impl FnOnce(&mut Assembler, Label),
     ) -> io::Result<Program> {
         let (layout, mut code) = (self.layout, Assembler::default());
-        let [walk, wanted, next, listed, other, none] = code.labels();
-        let (arguments, link, head, steps) = (R6, R7, R8, R9);
-        let argument = |number: i16| (arguments, number * WORD as i16);
-        fetch_file(code.set(arguments, R1), head, argument(0), &layout.files);
-        code.fetch(head, head, &layout.unanswered);
-        code.load(R0, argument(1), WORD).shift_left(R0, (2 * WORD).ilog2()).add(head, R0);
-        code.set(link, head).set(steps, 0);
-        code.here(walk).jump_if(steps, IsAtLeast, BUCKET_MAX, none).add(steps, 1);
-        code.fetch(link, link, &[POINTER]).jump_if(link, Is, head, none);
-        code.load(R0, argument(2), WORD).jump_if(R0, IsAtLeast, steps, walk);
-
-        code.add(link, -layout.link_in_request).load(R8, argument(3), WORD);
-        code.fetch(R0, link, &[layout.unique]).store(new!(Pin, unique), R0, WORD);
-        code.jump_if(R8, Is, 0, wanted).jump_if(R8, IsNot, R0, other).here(wanted);
-        code.fetch(R6, link, &[layout.args]);
+        let [next, listed, other, none] = code.labels();
+        find_request(&mut code, layout, [other, none]);
         code.fetch(R0, R6, &[byte]).and(R0, flag).jump_if(R0, Is, 0, listed);
         let (cursor, count, done, page) = (R6, R7, R8, R9);
         code.set(R0, R6).add(R0, -layout.args_in_block).store(new!(Pin, block), R0, WORD);
@@ -381,6 +367,26 @@ impl Author<'_> {
         code.set(R0, which as i32).store((Stack, SCRATCH), R0, size_of::<u32>());
         code.look_up(&self.maps.counts, SCRATCH).jump_if(R0, Is, 0, never);
     }
+}
+
+/// Begins a program that is run with the device's descriptor, a bucket of its table, a place in that, and the
+/// unique number that the request there must have, or 0. It goes on with that request's arguments in `R6`.
+pub fn find_request(code: &mut Assembler, layout: &Layout, [other, none]: [Label; 2]) {
+    let [walk, wanted] = code.labels();
+    let (arguments, link, head, steps) = (R6, R7, R8, R9);
+    let argument = |number: i16| (arguments, number * WORD as i16);
+    fetch_file(code.set(arguments, R1), head, argument(0), &layout.files);
+    code.fetch(head, head, &layout.unanswered);
+    code.load(R0, argument(1), WORD).shift_left(R0, (2 * WORD).ilog2()).add(head, R0);
+    code.set(link, head).set(steps, 0);
+    code.here(walk).jump_if(steps, IsAtLeast, BUCKET_MAX, none).add(steps, 1);
+    code.fetch(link, link, &[POINTER]).jump_if(link, Is, head, none);
+    code.load(R0, argument(2), WORD).jump_if(R0, IsAtLeast, steps, walk);
+
+    code.add(link, -layout.link_in_request).load(R8, argument(3), WORD);
+    code.fetch(R0, link, &[layout.unique]).store(new!(Pin, unique), R0, WORD);
+    code.jump_if(R8, Is, 0, wanted).jump_if(R8, IsNot, R0, other).here(wanted);
+    code.fetch(R6, link, &[layout.args]);
 }
 
 /// From a thread to its array of open files.

@@ -2,10 +2,13 @@
 //!
 //! A `WRITE` says too little. It has the descriptor's flags and not the call's, so `RWF_APPEND` looks
 //! like a write at the offset where the kernel takes the file to end. And it may be only one of the
-//! pieces into which the kernel has cut a call. `/proc` often shows the rest. Where it does not, we
-//! do what is right for every call that could have sent the request, or else refuse.
+//! pieces into which the kernel has cut a call. `/proc` often shows the rest, and eBPF the flags. Where
+//! neither does, we do what is right for every call that could have sent the request, or else refuse.
 
-use std::{rc::Rc, sync::LazyLock};
+use std::{
+    rc::Rc,
+    sync::{LazyLock, OnceLock},
+};
 
 use baton_client::{Handle, Piece};
 use baton_fuse_coherence::{Ends, Need, OpenFlags};
@@ -16,7 +19,9 @@ use baton_fuse_proto::{
 use baton_fuse_sys::{
     buffer::{Batch, Submitted},
     call::{Call, Length, Write},
+    device::Device,
     init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
+    witness::Appends,
 };
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
@@ -214,6 +219,10 @@ impl Filesystem {
             let intent = if write.appends(by_descriptor) { Intent::End } else { Intent::Offset };
             return (intent, Some(write.length));
         }
+        let unique = request.unique;
+        if let Some(Some(appends)) = self.lookers.run(move |it| is_append(it, unique)).await {
+            return (if appends { Intent::End } else { Intent::Offset }, None);
+        }
         let look = |batch| move |_: &_| intent_of(batch, thread, (ino, offset), by_descriptor);
         if let Some(batch) = call.and_then(Call::as_batch)
             && let Some(intent) = self.lookers.run(look(batch)).await.flatten()
@@ -289,6 +298,16 @@ impl Filesystem {
         args.io_flags & flag::WRITE_CACHE == 0
             && sequel.is_some_and(|it| (it.handle, it.offset) == (args.handle, args.offset))
     }
+}
+
+/// `None` if eBPF cannot tell.
+fn is_append(device: &Device, unique: u64) -> Option<bool> {
+    static PROGRAM: OnceLock<Appends> = OnceLock::new();
+    // Only a trial node has no right to it. Any other failure may pass.
+    if PROGRAM.get().is_none() && rustix::process::geteuid().is_root() {
+        let _another_was_first = PROGRAM.set(Appends::load().ok()?);
+    }
+    PROGRAM.get()?.is_append(device, unique).ok()?
 }
 
 /// Nothing says which write of a batch a request is for, so all that could have sent it must agree.

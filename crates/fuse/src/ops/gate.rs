@@ -13,6 +13,7 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use baton_fuse_coherence::{Caches, shared::kept};
@@ -27,14 +28,17 @@ use baton_fuse_sys::{
     mount,
     pool::Pool,
 };
-use baton_host::Signal;
+use baton_host::{Signal, race};
 use baton_wire::{
     Errno, Ino,
     timing::{PATIENCE, RENEW_EVERY},
 };
+use futures::FutureExt;
 use tokio::io::{Interest, unix::AsyncFd};
 
 use super::{Filesystem, Result};
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 pub struct Gatekeeper {
     gate: AsyncFd<Arc<Gate>>,
@@ -47,6 +51,9 @@ pub struct Gatekeeper {
     in_hand: Cell<usize>,
     /// How often calls may yet be taken, if the mount is being wound down.
     rounds: Cell<Option<usize>>,
+    /// The mount is about to end.
+    is_ending: Cell<bool>,
+    ending: Signal,
     changed: Signal,
 }
 
@@ -65,9 +72,19 @@ impl Gatekeeper {
         let is_up = watch.kept(kept::DOOR).is_some();
         // SAFETY: the gate owns its descriptor, and never replaces it.
         let gate = unsafe { AsyncFd::register_with_interest(Arc::new(gate), Interest::READABLE)? };
-        let (taking, in_hand, rounds, changed) = Default::default();
+        let (taking, in_hand, rounds, is_ending, ending, changed) = Default::default();
         let taker = Pool::at_most(1, "fuse-gate", caches.device.clone());
-        Ok(Some(Self { gate, taker, taking, is_up: is_up.into(), in_hand, rounds, changed }))
+        Ok(Some(Self {
+            gate,
+            taker,
+            taking,
+            is_up: is_up.into(),
+            in_hand,
+            rounds,
+            is_ending,
+            ending,
+            changed,
+        }))
     }
 
     /// Leaves further calls in the queue, where a successor finds them, but for so many rounds.
@@ -135,12 +152,32 @@ impl Filesystem {
             for waiter in keeper.next_waiters(&self.caches).await? {
                 let filesystem = self.clone();
                 self.host().spawn(async move {
-                    let verdict = filesystem.judge(waiter.ino, waiter.thread).await;
-                    if let Some(keeper) = &filesystem.gatekeeper {
-                        keeper.answer(&filesystem.caches, waiter, verdict).await;
-                    }
+                    let Some(keeper) = &filesystem.gatekeeper else { return };
+                    let ended = keeper.ending.until(|| keeper.is_ending.get());
+                    let judged = filesystem.judge(waiter.ino, waiter.thread);
+                    let verdict = race(ended.map(|()| Err(Errno::IO)), judged).await.into_inner();
+                    keeper.answer(&filesystem.caches, waiter, verdict).await;
                 });
             }
+        }
+    }
+
+    /// Fails the calls at the gate. Once the connection has ended none can be taken, and the kernel gives each
+    /// `EPERM`. So the gate is opened first if every file `is_poisoned`, which makes later calls fail by themselves.
+    pub async fn empty_gate(&self, is_poisoned: bool) {
+        let Some(keeper) = &self.gatekeeper else { return };
+        let gate = keeper.gate.get_ref();
+        if is_poisoned
+            && let Some(door) = self.caches.watch.borrow().kept(kept::DOOR)
+            && let Err(error) = gate.open(door)
+        {
+            tracing::warn!(%error, "cannot open the gate");
+        }
+        keeper.is_ending.set(true);
+        keeper.ending.notify();
+        keeper.take_only(None);
+        while gate.has_waiters() || !keeper.is_idle() {
+            self.host().sleep(LOOK_EVERY).await;
         }
     }
 

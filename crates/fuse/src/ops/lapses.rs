@@ -52,6 +52,9 @@ impl Filesystem {
 
     /// Refreshes the file if it may be behind. Another lapse can leave it so.
     pub(super) async fn catch_up_with(self: &Rc<Self>, ino: Ino) -> Result {
+        if self.client.is_only_open_in_vain(ino) {
+            self.caches.forget_doubt(ino);
+        }
         if !self.caches.may_be_behind(ino) {
             return Ok(());
         }

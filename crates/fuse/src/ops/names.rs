@@ -213,7 +213,9 @@ impl Filesystem {
                 let attr =
                     Door::file_named(&name).and_then(|ino| self.caches.with_inode(ino, told));
                 let attr = attr
-                    .filter(|attr| attr.kind != Kind::Dir && attr.version > 0)
+                    .filter(|attr| {
+                        attr.kind != Kind::Dir && (attr.version > 0 || Door::is_peek(&name))
+                    })
                     .ok_or(Errno::NOENT)?;
                 if Door::is_peek(&name) || !may_knock {
                     self.caches.device.drop_attr(attr.ino.into());

@@ -68,11 +68,15 @@ impl Warden {
     }
 
     /// Call it once the daemon has gone. It tells the next which files have been held in time.
-    pub fn hold_appends_for_successor(&mut self, shared: &'static Shared) -> io::Result<()> {
+    pub fn hold_appends_for_successor(
+        &mut self,
+        shared: &'static Shared,
+        was_gate_clear: bool,
+    ) -> io::Result<()> {
         let table = shared.table();
         self.hold_appends(table, None);
         self.appenders.await_holders(table, Time(table.heard_until.load(SeqCst)));
-        Holders::write(&shared.file, table.timely_holders())
+        Holders::write(&shared.file, table.timely_holders(), was_gate_clear)
     }
 
     /// The mount has been passed on.
