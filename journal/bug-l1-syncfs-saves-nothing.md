@@ -34,11 +34,7 @@ With 8 MiB of dirty pages allowed, storing 96 MiB beside a writer took 1.5 s, ag
 That tester also found that a loss fails only the first `sync -f`, which opens a new descriptor each time. That is how Linux reports a failed write-back on any file system, and the writer's own descriptor still fails for good.
 So we left it, and `docs/semantics.md` now says so.
 
-**Still open.**
-- Stores into a mapping. The daemon hears of them only by their write-back, which `syncfs` starts and does not wait for, so no barrier is up in time. `syncfs_saves_stores_into_a_mapping` shows it, and is expected to fail.
-- `sync` with no file. Linux 7.3 marks every FUSE mount `SB_I_NO_DATA_INTEGRITY`, so that call only wakes the flusher.
-- Before Linux 6.16 a write-back counts as over once the kernel has copied the page, so there are no barriers. Nor are there without `/proc/thread-self/wchan`.
-- By its source, the flusher ends a `syncfs` early once it has written as many pages as the machine had dirty pages and inodes in use when the call began. That would take heavy stores into mappings, and has not been seen.
+**What that left open** were stores into a mapping, kernels before 6.16, and `sync` with no file. [Another kind of barrier](bug-l1-a-tripwire-for-syncfs.md) has replaced this one.
 
 **What failed.**
 - *Mounting as `fuseblk`,* on an empty loop device. The test passed, which is also our only run of `FUSE_SYNCFS`. But whoever drops such a mount's last reference sends `DESTROY`, and waits beyond the

@@ -6,7 +6,7 @@
 
 **Cause.** The holder of barriers needs that file. Without it the mount buffered all the same, as it does before Linux 6.16.
 
-**Fix.** It commits each write, as whenever else no barrier goes up. **Cost:** that commit, on kernels from 6.16 that are built without symbols.
+**Fix.** It commits each write, as whenever else no barrier goes up. **Cost:** that commit, on kernels from 6.16 that are built without symbols. [The present barrier](bug-l1-a-tripwire-for-syncfs.md) needs no such file.
 
 **Test.** `calls`: `syncfs::syncfs_saves_on_a_node_that_has_no_wchan`, which failed before.
 

@@ -21,6 +21,6 @@ Two false errors went with it. A crash that costs only a lock no longer counts a
 
 **Cost.** A few lookups in memory for each write; it was not measured. An `fsync` can now fail once for a loss that a `close` has reported. After a mount has died, it can fail once for a file that was saved in the last second
 without anybody waiting for that, or that had clean pages in a writable mapping. If `/run` cannot be written, stores into mappings that die with the mount are not reported.
-The list goes by the certificate, since another cluster has the same inode numbers. So a transient mount that joins again owes nothing.
+It had [four gaps](bug-trail-1-a-stop-dropped-stores.md).
 
 **Tests.** The suite `losses`. `programs` takes a shell, SQLite and PostgreSQL through a long pause, a crash and the death of the mount. `fsyncs` has the rule.

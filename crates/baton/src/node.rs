@@ -176,6 +176,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             io::Result::Ok(baton_fuse::Options {
                 mountpoint,
                 data_dir: std::path::absolute(&config.data_dir)?,
+                cluster: tenancy.cluster,
                 snapshots: config.snapshots.clone(),
                 restrictions: config.mount_options,
                 // The service has not started if only its predecessor has.

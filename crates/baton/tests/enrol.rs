@@ -92,9 +92,16 @@ fn transient_mounts_come_and_go_on_one_invitation_until_it_is_revoked() {
         (exec 9>6/mnt/lock; flock 9; echo >locked; read <go
          fails 'Input/output error' cp token 6/mnt/frame) & job=$!
         read <locked; umount -il 6/mnt; kill $leaver; wait $leaver
-        come 6; start 6; await grep rendered 6/mnt/frame
+        come 6; start 6; leaver=$!; await grep rendered 6/mnt/frame
         echo >go; wait $job
         grep rendered 6/mnt/frame
+
+        # Nor does it forget the writes that it has lost.
+        python3 -c 'import os, sys; os.write(1, b"lost"); os.kill(int(sys.argv[1]), 3); os.read(0, 1)' $leaver \
+            <>go >6/mnt/log & job=$!
+        wait $leaver || true; echo >go; wait $job
+        come 6; start 6; await grep rendered 6/mnt/frame
+        grep lost 6/mnt/log || fails 'Input/output error' sync 6/mnt/log
 
         # An ordinary invitation works beside it, and gives an ordinary number.
         baton invite -c 1/node.toml --workstations >mounting 2>&1 & await grep -Eq '[0-9a-f]{{64}}' mounting

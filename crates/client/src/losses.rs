@@ -93,6 +93,11 @@ impl Client {
         self.0.files.borrow_mut().losses.note(&file, cause);
     }
 
+    /// The same if `syncfs` has reported that already.
+    pub fn owe_to_fsync(&self, ino: Ino, cause: Errno) {
+        self.0.files.borrow_mut().losses.untold.insert(ino, cause);
+    }
+
     /// How often any file has lost writes, and why one last did.
     pub fn losses(&self) -> (u64, Errno) {
         self.0.files.borrow().losses.total.unwrap_or((0, Errno::IO))
@@ -100,8 +105,11 @@ impl Client {
 
     /// Whether the file's next `fsync` would be owed an error, if this mount ended now.
     pub fn would_owe(&self, ino: Ino) -> bool {
-        self.0.files.borrow().losses.untold.contains_key(&ino)
-            || self.file_if_open(ino).is_some_and(|file| file.has_unsaved_writes())
+        self.0.files.borrow().losses.untold.contains_key(&ino) || self.has_unsaved_writes(ino)
+    }
+
+    pub fn has_unsaved_writes(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| file.has_unsaved_writes())
     }
 
     /// The files that have lost writes without any `fsync` having said so.

@@ -7,6 +7,7 @@ use baton_wire::{
     shard::Query,
     token::{Forfeits, SaveStores, Saving, Stamp},
 };
+use futures::{FutureExt, StreamExt, channel::oneshot, stream};
 
 use crate::{
     Client, Handle, Result,
@@ -15,6 +16,9 @@ use crate::{
     recall::ANSWER_WITHIN,
     request::view_of,
 };
+
+/// How many files are written back at once. Each takes two threads.
+const WRITE_BACKS_MAX: usize = 16;
 
 /// What a file was like at some moment of a call, at which no other mount had its write token.
 struct Sighting {
@@ -150,8 +154,24 @@ impl Client {
         Ok(open)
     }
 
+    /// Fetches the stores into every mapping, and starts committing every buffer. It goes on if it is dropped.
+    pub fn write_back_all(&self) -> impl Future<Output = ()> + use<> {
+        let (done, is_done) = oneshot::channel::<()>();
+        let files = self.0.files.borrow().all();
+        let claimed =
+            Vec::from_iter(files.iter().filter(|it| it.last_grant().is_some()).map(|it| it.ino));
+        self.spawn(|client| async move {
+            let write_back = |ino| client.0.kernel.write_back(ino);
+            stream::iter(claimed).for_each_concurrent(WRITE_BACKS_MAX, write_back).await;
+            client.seal_all();
+            drop(done);
+        });
+        is_done.map(drop)
+    }
+
     /// `syncfs`: [`Self::sync_own`] for every file. It fails once after any loss.
     pub async fn sync_all(&self) -> Result<()> {
+        self.write_back_all().await;
         let files = self.0.files.borrow().all();
         let sync = async |file| {
             self.drain(file).await?;

@@ -224,7 +224,7 @@ impl Client {
         Ok(None)
     }
 
-    fn seal_all(&self) {
+    pub(crate) fn seal_all(&self) {
         let files = self.0.files.borrow().all();
         files.iter().for_each(|file| self.seal(file));
     }

@@ -16,6 +16,7 @@
 //! All that they know is in their maps, which a successor takes over from a [`Shelf`].
 
 mod appends;
+mod flush_state;
 mod programs;
 mod write_backs;
 
@@ -30,7 +31,7 @@ use baton_wire::Ino;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use self::programs::{Author, Layout};
-pub use self::{appends::Appends, write_backs::WriteBacks};
+pub use self::{appends::Appends, flush_state::FlushState, write_backs::WriteBacks};
 use crate::{
     bpf::{Btf, Map, MapKind, Program},
     device::Device,

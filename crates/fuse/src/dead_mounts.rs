@@ -59,9 +59,9 @@ impl Owner {
         Self([certificate, home].map(|node| xxh3_64_with_seed(&place, node)))
     }
 
-    /// The one of its names that no node of another cluster can have.
-    pub fn by_certificate(self) -> u64 {
-        self.0[0]
+    /// Names that no node of another cluster can have.
+    pub fn within(self, cluster: u64) -> [u64; 2] {
+        self.0.map(|name| xxh3_64_with_seed(&name.to_le_bytes(), cluster))
     }
 }
 

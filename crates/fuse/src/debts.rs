@@ -3,11 +3,12 @@
 //!
 //! Programs outlive a mount, and may sync through the next one what they wrote through this. So the list is
 //! kept in a file beside the [estates](crate::dead_mounts::Estate), where it survives every process of ours, and
-//! not a reboot. Each word of that file is an inode's number, or 0. A file is listed before its write returns,
+//! not a reboot. Each slot of that file has an inode's number or 0, and then a [`Debt`].
+//! A file is listed before its write returns,
 //! and struck off after the reply that settles it, so the list may overstate, and never understates.
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirEntry, File},
     io,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::PathBuf,
@@ -23,8 +24,22 @@ use crate::dead_mounts::{create_estates, estates};
 
 /// Far more files than can have unsaved writes at once.
 const SLOTS: usize = 1 << 24;
-const WORD: usize = size_of::<u64>();
+const SLOT_LEN: usize = size_of::<Slot>();
 const GROW_BY: usize = 512;
+
+/// Who would be owed the error.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Debt {
+    ToSyncfsToo = 0,
+    /// A `syncfs` has reported the loss.
+    ToFsync = 1,
+}
+
+#[repr(C)]
+struct Slot {
+    ino: AtomicU64,
+    debt: AtomicU64,
+}
 
 pub struct Debts {
     path: PathBuf,
@@ -34,24 +49,37 @@ pub struct Debts {
 }
 
 impl Debts {
-    /// Begins with what the node's last daemon has left.
-    pub fn of(owner: u64) -> io::Result<Self> {
-        let path = estates().join(format!("debts-{owner:016x}"));
+    /// Begins with what the node's last daemon has left, which may have had only one of these names.
+    pub fn of(names: [u64; 2]) -> io::Result<Self> {
+        let names = names.map(|name| format!("-{name:016x}"));
+        let path = estates().join(format!("debts{}", names.concat()));
+        let is_ours = |entry: &DirEntry| {
+            let name = entry.file_name().into_string().unwrap_or_default();
+            name.starts_with("debts") && names.iter().any(|it| name.contains(it))
+        };
         let mut debts = Self { path, record: None, has_complained: false };
-        if create_estates().is_ok() && debts.path.try_exists()? {
+        if create_estates().is_err() {
+            return Ok(debts);
+        }
+        if !debts.path.try_exists()?
+            && let Some(earlier) = fs::read_dir(estates())?.flatten().find(is_ours)
+        {
+            fs::rename(earlier.path(), &debts.path)?;
+        }
+        if debts.path.try_exists()? {
             let failed = format!("cannot read {}", debts.path.display());
             debts.record().map_err(|error| io::Error::other(format!("{failed}: {error}")))?;
         }
         Ok(debts)
     }
 
-    pub fn files(&self) -> Vec<Ino> {
-        self.record.iter().flat_map(|it| it.slots.keys().copied()).collect()
+    pub fn files(&self) -> Vec<(Ino, Debt)> {
+        self.record.iter().flat_map(Record::files).collect()
     }
 
     /// False if the file could not be listed. Its writes must then be saved before they return.
-    pub fn list(&mut self, ino: Ino) -> bool {
-        let listed = self.record().and_then(|record| record.insert(ino));
+    pub fn list(&mut self, ino: Ino, debt: Debt) -> bool {
+        let listed = self.record().and_then(|record| record.insert(ino, debt));
         if let Err(error) = &listed
             && !self.has_complained
         {
@@ -70,7 +98,7 @@ impl Debts {
     pub fn mend(&mut self) {
         let is_deleted = |it: &mut Record| it.file.metadata().is_ok_and(|it| it.nlink() == 0);
         if let Some(deleted) = self.record.take_if(is_deleted) {
-            deleted.slots.keys().for_each(|ino| _ = self.list(*ino));
+            deleted.files().for_each(|(ino, debt)| _ = self.list(ino, debt));
         }
     }
 
@@ -98,8 +126,8 @@ impl Debts {
 /// The file is mapped, so that keeping it up to date takes no system call.
 struct Record {
     file: File,
-    words: NonNull<AtomicU64>,
-    /// How many words the file has.
+    mapping: NonNull<Slot>,
+    /// How many slots the file has.
     len: usize,
     slots: Map<Ino, usize>,
     free: Vec<usize>,
@@ -107,16 +135,16 @@ struct Record {
 
 impl Record {
     fn open(file: File) -> io::Result<Self> {
-        let len = (file.metadata()?.len() as usize / WORD).min(SLOTS);
+        let len = (file.metadata()?.len() as usize / SLOT_LEN).min(SLOTS);
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel picks the address, so nothing is overlaid.
         let address = unsafe {
-            rustix::mm::mmap(ptr::null_mut(), SLOTS * WORD, access, MapFlags::SHARED, &file, 0)?
+            rustix::mm::mmap(ptr::null_mut(), SLOTS * SLOT_LEN, access, MapFlags::SHARED, &file, 0)?
         };
-        let words = NonNull::new(address.cast()).ok_or(io::ErrorKind::OutOfMemory)?;
-        let mut record = Self { file, words, len, slots: Map::default(), free: Vec::new() };
+        let mapping = NonNull::new(address.cast()).ok_or(io::ErrorKind::OutOfMemory)?;
+        let mut record = Self { file, mapping, len, slots: Map::default(), free: Vec::new() };
         for slot in 0..len {
-            match record.word(slot).load(SeqCst) {
+            match record.slot(slot).ino.load(SeqCst) {
                 0 => record.free.push(slot),
                 ino => _ = record.slots.insert(Ino(ino), slot),
             }
@@ -124,22 +152,30 @@ impl Record {
         Ok(record)
     }
 
-    fn insert(&mut self, ino: Ino) -> io::Result<()> {
+    fn files(&self) -> impl Iterator<Item = (Ino, Debt)> {
+        self.slots.iter().map(|(ino, slot)| {
+            let is_to_fsync = self.slot(*slot).debt.load(SeqCst) == Debt::ToFsync as u64;
+            (*ino, if is_to_fsync { Debt::ToFsync } else { Debt::ToSyncfsToo })
+        })
+    }
+
+    fn insert(&mut self, ino: Ino, debt: Debt) -> io::Result<()> {
         while !self.slots.contains_key(&ino) {
             match self.free.pop() {
                 Some(slot) => {
-                    self.word(slot).store(ino.0, SeqCst);
+                    self.slot(slot).ino.store(ino.0, SeqCst);
                     self.slots.insert(ino, slot);
                 }
                 None => self.grow()?,
             }
         }
+        self.slot(self.slots[&ino]).debt.store(debt as u64, SeqCst);
         Ok(())
     }
 
     fn remove(&mut self, ino: Ino) {
         if let Some(slot) = self.slots.remove(&ino) {
-            self.word(slot).store(0, SeqCst);
+            self.slot(slot).ino.store(0, SeqCst);
             self.free.push(slot);
         }
     }
@@ -149,22 +185,22 @@ impl Record {
         if self.len + GROW_BY > SLOTS {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
-        self.file.write_all_at(&[0; GROW_BY * WORD], (self.len * WORD) as u64)?;
+        self.file.write_all_at(&[0; GROW_BY * SLOT_LEN], (self.len * SLOT_LEN) as u64)?;
         self.free.extend(self.len..self.len + GROW_BY);
         self.len += GROW_BY;
         Ok(())
     }
 
-    fn word(&self, slot: usize) -> &AtomicU64 {
+    fn slot(&self, slot: usize) -> &Slot {
         assert!(slot < self.len);
-        // SAFETY: the mapping is aligned, and has `SLOTS` words, of which `len` are in the file.
-        unsafe { self.words.add(slot).as_ref() }
+        // SAFETY: the mapping is aligned, and has `SLOTS` slots, of which `len` are in the file.
+        unsafe { self.mapping.add(slot).as_ref() }
     }
 }
 
 impl Drop for Record {
     fn drop(&mut self) {
         // SAFETY: no reference into the mapping outlives `self`.
-        let _ = unsafe { rustix::mm::munmap(self.words.as_ptr().cast(), SLOTS * WORD) };
+        let _ = unsafe { rustix::mm::munmap(self.mapping.as_ptr().cast(), SLOTS * SLOT_LEN) };
     }
 }

@@ -49,6 +49,7 @@ const FIRST_VERSION: u64 = 1;
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
 const BIRTHS_LIMIT: Duration = Duration::from_secs(1);
+const LOOK_LIMIT: Duration = Duration::from_secs(1);
 const GATE_LIMIT: Duration = Duration::from_secs(2);
 const SAVE_POLL: Duration = Duration::from_millis(10);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
@@ -64,6 +65,8 @@ pub struct Options {
     pub mountpoint: PathBuf,
     /// The node's, as an absolute path.
     pub data_dir: PathBuf,
+    /// Tells the node's cluster from others.
+    pub cluster: u64,
     /// Where to show the snapshots, if anywhere.
     pub snapshots: Option<PathBuf>,
     pub restrictions: Restrictions,
@@ -114,7 +117,7 @@ pub async fn serve(
     let mountpoint = mount::resolve(&options.mountpoint)?;
     let estate = Estate::last_of(options.owner(&mountpoint));
     descent::watch(estate.and_then(|it| it.births()).as_deref());
-    let debts = Debts::of(options.owner(&mountpoint).by_certificate())?;
+    let debts = Debts::of(options.owner(&mountpoint).within(options.cluster))?;
     let Options { only_inherit, on_mounted, .. } = options;
     let (snapshots, restrictions) = (options.snapshots.take(), options.restrictions);
     let deposited = std::mem::take(&mut options.deposited);
@@ -352,6 +355,7 @@ impl Mount {
             let serving = race(self.session.run(), &mut has_failed).map(Either::into_inner);
             match race(serving, next(&mut orders)).await {
                 Either::Left(unmounted) => {
+                    self.filesystem.write_off_pages();
                     self.leave(false).await;
                     self.filesystem.leave_debts();
                     return unmounted;
@@ -374,6 +378,7 @@ impl Mount {
                     break done;
                 }
                 Either::Right(Order::Quit(done)) => {
+                    self.filesystem.write_off_pages();
                     self.caches.purge_last_pages().await;
                     self.filesystem.leave_debts();
                     break done;
@@ -426,7 +431,14 @@ impl Mount {
     /// does, the dead mount is left in place, so that the next daemon knows whom to refuse.
     async fn stop(&mut self) {
         self.save_births().await;
+        let looked = self.caches.host.timeout(LOOK_LIMIT, self.filesystem.look_for_report());
+        race(self.session.run(), looked).await;
+        self.filesystem.refuse_stores();
         let wound_down = self.session.wind_down(PATIENCE).await;
+        if wound_down.is_ok() {
+            self.filesystem.note_stores_saved();
+        }
+        self.filesystem.write_off_pages();
         let is_poisoned = self.caches.purge_last_pages().await;
         let emptied = self.caches.host.timeout(GATE_LIMIT, self.filesystem.empty_gate(is_poisoned));
         race(self.session.serve_only_gate(), emptied).await;

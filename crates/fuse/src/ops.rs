@@ -99,6 +99,9 @@ pub struct Filesystem {
     held_pages: held_pages::HeldPages,
     debts: RefCell<Debts>,
     pub barriers: Rc<Barriers>,
+    /// How many of the client's losses a `syncfs` is known to have reported.
+    losses_seen: Cell<Option<u64>>,
+    stores: Cell<debts::Stores>,
     pub births: births::Births,
     pub holders: Holders,
 }
@@ -150,6 +153,8 @@ impl Filesystem {
             flusher: flusher::Flusher::default(),
             held_pages: held_pages::HeldPages::default(),
             debts: debts.into(),
+            losses_seen: Cell::new(None),
+            stores: Cell::default(),
             births,
             holders,
         })
@@ -193,6 +198,7 @@ impl Filesystem {
         self.caches.inherit_writers();
         self.caches.review_stakes(&self.client);
         self.review_debts();
+        self.barriers.review();
         self.files.replace(from.files);
         self.listings.replace(from.listings);
         self.lock_ranges.replace(from.lock_ranges);
@@ -226,6 +232,8 @@ impl Filesystem {
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
+                filesystem.barriers.review();
+                filesystem.look_for_report().await;
                 filesystem.review_debts();
                 filesystem.review_locked_handles();
                 let is_open = |handle| filesystem.files.borrow().contains_key(&handle);
@@ -241,6 +249,12 @@ impl Filesystem {
         // These may be sent in the background, and so say nothing about their thread.
         if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. } | Op::ReleaseDir { .. }) {
             self.caches.heard_from(&request);
+        }
+        if matches!(op, Op::Open(_) | Op::OpenDir | Op::Create { .. })
+            && !is_ours
+            && request.ino != DOOR
+        {
+            self.barriers.admit_open().await;
         }
         let (op, _retrieval) = self.admit_retrieval(&request, op);
         self.end_call_before(&request, &op);

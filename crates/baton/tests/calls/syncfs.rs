@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use crate::{
     Cluster,
     common::{SHARD_REQUESTS, cgroup::Cgroup, rise_of, signals::signal},
+    fsyncs::Word,
 };
 
 #[test]
@@ -125,7 +126,7 @@ fn writes_that_are_committed_at_once_wait_for_no_barrier() {
         (!has_holder()).then_some(())
     });
     fs::write(cluster.mount(1).join("new"), "buffered").unwrap();
-    assert_eq!(has_holder(), !crate::common::is_linux_before([6, 16]));
+    assert!(has_holder());
 }
 
 /// A writable mapping of more pages than a barrier may keep from the flusher under a memory limit.
@@ -252,7 +253,7 @@ END
     }
 }
 
-/// An open bug: the daemon hears of a store only by its write-back, for which `syncfs` does not wait.
+/// The daemon hears of a store only by its write-back, for which the kernel does not wait.
 #[test]
 fn syncfs_saves_stores_into_a_mapping() {
     let cluster = Cluster::up();
@@ -281,4 +282,30 @@ fn syncfs_saves_stores_into_a_mapping() {
     unsafe { libc::munmap(page, 1) };
     synced.unwrap();
     assert_eq!(fs::read(cluster.mount(2).join("word")).unwrap(), b"b");
+}
+
+#[test]
+fn each_syncfs_saves_the_stores_since_the_last() {
+    let cluster = Cluster::up();
+    let (root, (word, _other)) = (File::open(cluster.mount(1)).unwrap(), Word::store(&cluster));
+    let saved_at = || fs::metadata(cluster.mount(2).join("word")).unwrap().modified().unwrap();
+    for byte in b'c'..=b'z' {
+        let before = saved_at();
+        word.set(byte);
+        rustix::fs::syncfs(&root).unwrap();
+        assert!(saved_at() > before);
+    }
+}
+
+/// No lease runs without a council, so the node keeps its buffer. The flusher comes by itself within 35 s.
+#[test]
+fn an_outage_that_no_syncfs_has_met_fails_none_afterwards() {
+    let cluster = Cluster::up();
+    let daemons = [0, 2, 3, 4].map(|node| cluster.pid(node));
+    let mut file = File::create(cluster.mount(1).join("log")).unwrap();
+    file.write_all(b"a line\n").unwrap();
+    daemons.into_iter().for_each(|it| signal(it, libc::SIGSTOP));
+    thread::sleep(Duration::from_secs(40));
+    daemons.into_iter().for_each(|it| signal(it, libc::SIGCONT));
+    assert_eq!(file.sync_all().is_ok(), rustix::fs::syncfs(&file).is_ok());
 }

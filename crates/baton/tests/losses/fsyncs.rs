@@ -26,7 +26,7 @@ fn writer(farm: &Farm, name: &str) -> File {
 }
 
 /// Loses a write to a new file, and closes its writer. Gives two readers that were open at the time.
-fn lose_write(farm: &Farm, name: &str, fault: Fault) -> [File; 2] {
+pub fn lose_write(farm: &Farm, name: &str, fault: Fault) -> [File; 2] {
     let mut writer = writer(farm, name);
     let readers = [(); 2].map(|()| reader(farm, name));
     writer.write_all(b"lost").unwrap();

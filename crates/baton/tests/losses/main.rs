@@ -7,6 +7,8 @@ mod farm;
 mod faults;
 mod fsyncs;
 mod programs;
+mod stops;
+mod syncfs;
 
 /// Far longer than anything here takes, even on a busy machine.
 const SOON: std::time::Duration = std::time::Duration::from_secs(60);

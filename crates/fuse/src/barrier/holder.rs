@@ -5,23 +5,21 @@
 
 use std::{
     ffi::c_void,
-    fs::File,
-    io::{self, IoSlice, IoSliceMut},
+    io::{self, IoSlice, IoSliceMut, Read, Write},
     mem::MaybeUninit,
     net::Shutdown,
     os::{
-        fd::{BorrowedFd, OwnedFd},
-        unix::{fs::FileExt, net::UnixStream, process::CommandExt},
+        fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+        unix::{net::UnixStream, process::CommandExt},
     },
     process::{Child, Command, Stdio},
     ptr,
-    sync::{Mutex, mpsc},
+    sync::Mutex,
     thread,
-    time::Duration,
 };
 
 use rustix::{
-    fs::{Mode, OFlags},
+    fs::{Mode, OFlags, openat},
     io::retry_on_intr,
     mm::{self, Advice, MapFlags, MlockFlags, ProtFlags},
     net::{
@@ -31,12 +29,23 @@ use rustix::{
     param::page_size,
 };
 
-use super::NAME;
+use super::{
+    arming::arm,
+    files::{TRIPWIRE, VERDICT},
+};
 
 /// The argument that must make this program call [`hold_barriers`].
 pub const HOLDER_COMMAND: &str = "hold-barriers";
-pub(super) const PLACE_OF_WAIT: &str = "/proc/thread-self/wchan";
-const LOOK_EVERY: Duration = Duration::from_micros(50);
+
+/// The holder closes a barrier's files once this has been dropped.
+pub(super) struct Leash(UnixStream);
+
+impl Drop for Leash {
+    fn drop(&mut self) {
+        // A child that we are starting may have a copy.
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
 
 /// The daemon's end. The process is started when it is first needed, and ends with the socket.
 #[derive(Default)]
@@ -44,10 +53,16 @@ pub(super) struct Holder(Mutex<Option<(Child, UnixStream)>>);
 
 impl Holder {
     /// Has a barrier put up. It may wait for the last process, and that for its barrier to be lifted.
-    pub fn ask(&self, door: BorrowedFd) -> io::Result<()> {
+    pub fn ask(&self, door: BorrowedFd, with_trial: bool, copies_pages: bool) -> io::Result<Leash> {
+        let (mut ours, theirs) = UnixStream::pair()?;
+        ours.write_all(&[with_trial, copies_pages].map(u8::from))?;
+        self.pass(&[door, theirs.as_fd()]).map(|()| Leash(ours))
+    }
+
+    fn pass(&self, fds: &[BorrowedFd; 2]) -> io::Result<()> {
         let mut slot = self.0.try_lock().map_err(|_| io::ErrorKind::ResourceBusy)?;
         if let Some((process, socket)) = &mut *slot {
-            if send(socket, door).is_ok() {
+            if send(socket, fds).is_ok() {
                 return Ok(());
             }
             process.kill().and_then(|()| process.wait())?;
@@ -56,7 +71,7 @@ impl Holder {
         let mut command = Command::new("/proc/self/exe");
         command.arg0(std::env::args_os().next().unwrap_or_default()).arg(HOLDER_COMMAND);
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
-        send(&slot.insert((command.current_dir("/").spawn()?, ours)).1, door)
+        send(&slot.insert((command.current_dir("/").spawn()?, ours)).1, fds)
     }
 
     /// Starts ending the process. True once it has gone.
@@ -70,10 +85,10 @@ impl Holder {
     }
 }
 
-fn send(socket: &UnixStream, door: BorrowedFd) -> io::Result<()> {
-    let (mut space, doors) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [door]);
+fn send(socket: &UnixStream, fds: &[BorrowedFd; 2]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&doors));
+    control.push(SendAncillaryMessage::ScmRights(fds));
     let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
     rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, flags)?;
     Ok(())
@@ -82,83 +97,67 @@ fn send(socket: &UnixStream, door: BorrowedFd) -> io::Result<()> {
 /// The body of the process. It gets the door anew for each barrier, and so keeps no idle mount busy.
 pub fn hold_barriers() -> io::Result<()> {
     loop {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let (mut control, mut byte) = (RecvAncillaryBuffer::new(&mut space), [0]);
         retry_on_intr(|| {
             let parts = &mut [IoSliceMut::new(&mut byte)];
             rustix::net::recvmsg(io::stdin(), parts, &mut control, RecvFlags::empty())
         })?;
-        let door = control.drain().find_map(|message| match message {
-            RecvAncillaryMessage::ScmRights(mut fds) => fds.next(),
+        let fds = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut fds) => fds.next().zip(fds.next()),
             _ => None,
         });
-        let Some(door) = door else { return Ok(()) };
-        thread::Builder::new().spawn(move || hold(door))?;
+        let Some((door, leash)) = fds else { return Ok(()) };
+        thread::Builder::new().spawn(move || hold(door, leash.into()))?;
     }
 }
 
-pub(super) fn file_len() -> usize {
-    2 * page_size()
-}
-
-/// Returns once the barrier has been lifted.
-///
-/// A close waits for the first page with the inode marked `I_SYNC`. But the flusher may have got to
-/// that page first, and then counts the inode as clean. So the second is dirtied once the close is
-/// seen to wait, from when on nobody can clean it.
-fn hold(door: OwnedFd) -> io::Result<()> {
-    let file = rustix::fs::openat(door, NAME, OFlags::RDWR, Mode::empty())?;
-    let (pages, copy) = (Pages::map(&file)?, file.try_clone()?);
-    pages.dirty(0)?;
-    let (sender, status) = mpsc::channel();
-    let closer = thread::Builder::new().spawn(move || {
-        let _ = sender.send(["/proc/thread-self/syscall", PLACE_OF_WAIT].map(File::open));
-        drop(copy);
-    })?;
-    let [call, place] = status.recv().map_err(io::Error::other)?;
-    let (call, place, close) = (call?, place?, format!("{} ", libc::SYS_close));
-    while !(begins_with(&call, &close)? && begins_with(&place, "folio_wait")?) {
-        thread::sleep(LOOK_EVERY);
+/// Returns once the barrier has been lifted. The flusher comes to the files in the order in which they were dirtied.
+fn hold(door: OwnedFd, mut leash: UnixStream) -> io::Result<()> {
+    let mut orders = [0; 2];
+    leash.read_exact(&mut orders)?;
+    let [with_trial, copies_pages] = orders.map(|it| it != 0);
+    let tripwire = openat(&door, TRIPWIRE, OFlags::RDWR | OFlags::DIRECT, Mode::empty())?;
+    if with_trial {
+        // A `close` trips it too, which shows the daemon that it works on this kernel.
+        arm(&tripwire)?;
+        drop(tripwire.try_clone()?);
     }
-    pages.dirty(1)?;
+    arm(&tripwire)?;
+    let verdict = openat(door, VERDICT, OFlags::RDWR, Mode::empty())?;
+    let _page = DirtyPage::of(&verdict)?;
+    if copies_pages {
+        // Such a kernel reports no failure of a write-back that begins after the end of the mount.
+        // SAFETY: it takes only numbers.
+        unsafe { libc::sync_file_range(verdict.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    }
     // This tells the daemon.
-    rustix::fs::fstatfs(&file)?;
-    let _ = closer.join();
-    Ok(())
+    rustix::fs::fstatfs(&verdict)?;
+    leash.read_to_end(&mut Vec::new()).map(drop)
 }
 
-/// It fails once the thread that the file describes has ended.
-fn begins_with(status: &File, text: &str) -> io::Result<bool> {
-    let mut bytes = [0; 32];
-    status.read_at(&mut bytes, 0).map(|_| bytes.starts_with(text.as_bytes()))
-}
+struct DirtyPage(*mut c_void);
 
-struct Pages(*mut c_void);
-
-impl Pages {
-    fn map(file: &OwnedFd) -> io::Result<Self> {
-        let (len, rights) = (file_len(), ProtFlags::READ | ProtFlags::WRITE);
+impl DirtyPage {
+    fn of(file: &OwnedFd) -> io::Result<Self> {
+        let (len, rights) = (page_size(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the mapping is new, and only the kernel touches it.
         unsafe {
-            let pages = Self(mm::mmap(ptr::null_mut(), len, rights, MapFlags::SHARED, file, 0)?);
-            // Read one by one, the pages cannot share a folio. Locked, they cannot hold reclaim up.
-            mm::madvise(pages.0, len, Advice::Random)?;
-            let _ = mm::mlock_with(pages.0, len, MlockFlags::ONFAULT);
-            Ok(pages)
+            let page = Self(mm::mmap(ptr::null_mut(), len, rights, MapFlags::SHARED, file, 0)?);
+            // Then it is not read ahead, and so needs none of the kernel's slots for background requests.
+            mm::madvise(page.0, len, Advice::Random)?;
+            // Locked, it cannot hold reclaim up.
+            let _ = mm::mlock_with(page.0, len, MlockFlags::ONFAULT);
+            // A store would bring `SIGBUS` if the mount had ended.
+            mm::madvise(page.0, len, Advice::LinuxPopulateWrite)?;
+            Ok(page)
         }
-    }
-
-    /// A store would bring `SIGBUS` if the mount had ended.
-    fn dirty(&self, index: usize) -> io::Result<()> {
-        let page = self.0.wrapping_byte_add(index * page_size());
-        // SAFETY: it changes no byte.
-        Ok(unsafe { mm::madvise(page, page_size(), Advice::LinuxPopulateWrite) }?)
     }
 }
 
-impl Drop for Pages {
+impl Drop for DirtyPage {
     fn drop(&mut self) {
         // SAFETY: nothing refers to the mapping.
-        let _ = unsafe { mm::munmap(self.0, file_len()) };
+        let _ = unsafe { mm::munmap(self.0, page_size()) };
     }
 }

@@ -33,12 +33,21 @@ pub(super) struct Limits {
     groups: Arc<Mutex<Set<Option<PathBuf>>>>,
     verdict: Cell<Option<(Time, bool)>>,
     lookups: Cell<u64>,
+    /// What the last survey that ended has found.
+    was_found: Cell<bool>,
 }
 
 impl Limits {
     pub fn new(device: Arc<Device>) -> Self {
-        let (threads, groups, verdict, lookups) = Default::default();
-        Self { looker: Pool::at_most(1, "fuse-limits", device), threads, groups, verdict, lookups }
+        let (threads, groups, verdict, lookups, was_found) = Default::default();
+        Self {
+            looker: Pool::at_most(1, "fuse-limits", device),
+            threads,
+            groups,
+            verdict,
+            lookups,
+            was_found,
+        }
     }
 
     /// Such pages are being read for this thread. If they are the `first`, earlier groups have none left.
@@ -66,6 +75,11 @@ impl Limits {
         }));
     }
 
+    /// Whether [`Self::may_apply`] last found one, or a group that it could not read.
+    pub fn was_found(&self) -> bool {
+        self.was_found.get()
+    }
+
     /// True also if we cannot tell.
     pub async fn may_apply(&self, host: &Host) -> bool {
         let (now, lookups) = (host.now(), self.lookups.get());
@@ -80,8 +94,9 @@ impl Limits {
             groups.retain(|group| !group.as_deref().is_some_and(has_gone));
             groups.iter().any(|it| it.as_deref().and_then(limit_of).is_none_or(|it| it < NO_LIMIT))
         });
-        let is_free = matches!(host.timeout(TRUSTED_FOR, survey).await, Ok(Some(false)))
-            && self.lookups.get() == lookups;
+        let found = host.timeout(TRUSTED_FOR, survey).await.ok().flatten();
+        found.inspect(|found| self.was_found.set(*found));
+        let is_free = found == Some(false) && self.lookups.get() == lookups;
         if is_free {
             self.verdict.set(Some((now, false)));
         }

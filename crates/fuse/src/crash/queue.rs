@@ -22,6 +22,8 @@ use rustix::{
     io::Errno as OsError,
 };
 
+use crate::barrier::Barriers;
+
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 /// A process that has not gone by then has a thread that waits behind some program's request.
 const STUCK_AFTER: Duration = Duration::from_millis(1500);
@@ -49,7 +51,9 @@ pub fn take_over(device: &Device, daemon: Option<(u32, &OwnedFd)>) -> io::Result
         while let Some(message) = read(device, &mut buffer)? {
             let Some((request, op)) = request::decode(&message) else { continue };
             queue.unanswered.insert(request.unique & !RESENT);
-            let is_repeat = request.unique & RESENT != 0 && changes_something(&op);
+            // Any answer to a tripwire would let a `syncfs` succeed.
+            let is_trip = matches!(op, Op::SetAttr(_)) && Barriers::is_for_us(&request, &op);
+            let is_repeat = request.unique & RESENT != 0 && changes_something(&op) && !is_trip;
             if is_repeat
                 || (can_fail(&op)
                     && daemon.is_some_and(|(pid, _)| caller::is_from_process(&request, pid)))

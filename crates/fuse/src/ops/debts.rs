@@ -2,19 +2,31 @@
 
 use baton_wire::{Errno, Ino};
 
-use super::Filesystem;
+use super::{Filesystem, Result};
+use crate::debts::Debt;
+
+/// What becomes of a store into a mapping.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Stores {
+    #[default]
+    Taken,
+    /// The node is stopping, and fills no more pages for them.
+    Refused,
+    /// It has also yielded those that it had filled.
+    AllSaved,
+}
 
 impl Filesystem {
     /// Call it before a write to the file returns, or a page is filled that can be stored into.
     /// False if the loss of that would go unreported.
     pub(super) fn note_debt(&self, ino: Ino) -> bool {
-        !self.would_owe(ino) || self.debts.borrow_mut().list(ino)
+        self.would_owe(ino).is_none_or(|debt| self.debts.borrow_mut().list(ino, debt))
     }
 
     /// Call it only after the reply to a call that may have saved the file, or reported its loss.
     pub(super) fn review_debt(&self, ino: Ino) {
         self.caches.lower_stake_if_saved(ino);
-        if !self.would_owe(ino) {
+        if self.would_owe(ino).is_none() {
             self.debts.borrow_mut().strike_off(ino);
         }
     }
@@ -22,12 +34,29 @@ impl Filesystem {
     pub fn review_debts(&self) {
         self.debts.borrow_mut().mend();
         let listed = self.debts.borrow().files();
-        listed.into_iter().for_each(|ino| self.review_debt(ino));
+        listed.into_iter().for_each(|(ino, _)| self.review_debt(ino));
         self.client.untold_losses().into_iter().for_each(|ino| _ = self.note_debt(ino));
+    }
+
+    /// The kernel reports a loss to `syncfs` without asking us.
+    pub async fn look_for_report(&self) {
+        let (losses, Some(state)) =
+            (self.client.losses().0, self.barriers.flush_state.get().cloned())
+        else {
+            return;
+        };
+        if self.losses_seen.get() != Some(losses)
+            && self.barriers.has_told_losses()
+            && !self.client.untold_losses().is_empty()
+            && let Some(Ok(false)) = self.caches.door.lend(move |door| state.owes_error(door)).await
+        {
+            self.losses_seen.set(Some(losses));
+        }
     }
 
     /// For a new mount: whatever the last one has left on the list was lost with it.
     pub fn inherit_debts(&self) {
+        self.losses_seen.set(Some(0));
         let lost = self.debts.borrow().files();
         if lost.is_empty() {
             return;
@@ -36,10 +65,43 @@ impl Filesystem {
             files = lost.len(),
             "the last mount ended with unsaved writes; the next fsync of each such file gives EIO"
         );
-        lost.into_iter().for_each(|ino| self.client.note_loss(ino, Errno::IO));
+        for (ino, debt) in lost {
+            match debt {
+                Debt::ToFsync => self.client.owe_to_fsync(ino, Errno::IO),
+                Debt::ToSyncfsToo => self.client.note_loss(ino, Errno::IO),
+            }
+        }
         self.caches.review_stakes(&self.client);
-        let barriers = self.barriers.clone();
-        self.host().spawn(async move { barriers.tell_loss().await });
+        if !self.barriers.has_told_losses() {
+            self.barriers.tell_inherited_loss();
+        }
+    }
+
+    /// Call it before the last yield of all pages. A program that touches one then gets the `SIGBUS` that the end of
+    /// the mount is about to bring anyway.
+    pub fn refuse_stores(&self) {
+        self.stores.set(Stores::Refused);
+    }
+
+    /// Call it once the wind-down after that has succeeded.
+    pub fn note_stores_saved(&self) {
+        self.stores.set(Stores::AllSaved);
+    }
+
+    pub(super) fn check_stores_can_be_saved(&self, ino: Ino) -> Result {
+        if self.stores.get() != Stores::Taken && self.caches.needs_twins(ino) {
+            tracing::warn!(%ino, "EIO: the node is stopping, and could not save a store into this page");
+            return Err(Errno::IO);
+        }
+        Ok(())
+    }
+
+    /// Call it as soon as no more write-backs will be served. A purge would leave no trace of what they held.
+    pub fn write_off_pages(&self) {
+        let listed = self.debts.borrow().files();
+        for (ino, _) in listed.into_iter().filter(|(ino, _)| self.may_have_stores(*ino)) {
+            self.client.note_loss(ino, Errno::IO);
+        }
     }
 
     /// Call it when the mount has ended.
@@ -48,9 +110,20 @@ impl Filesystem {
         self.debts.borrow_mut().delete_if_empty();
     }
 
+    fn would_owe(&self, ino: Ino) -> Option<Debt> {
+        let is_unsaved = self.client.has_unsaved_writes(ino) || self.may_have_stores(ino);
+        let is_seen = !is_unsaved && self.losses_seen.get() == Some(self.client.losses().0);
+        (is_unsaved || self.client.would_owe(ino)).then_some(if is_seen {
+            Debt::ToFsync
+        } else {
+            Debt::ToSyncfsToo
+        })
+    }
+
     /// Only the kernel knows which pages have been stored into.
-    fn would_owe(&self, ino: Ino) -> bool {
-        self.client.would_owe(ino)
-            || self.caches.needs_twins(ino) && self.caches.storable_bytes(ino) > 0
+    fn may_have_stores(&self, ino: Ino) -> bool {
+        self.stores.get() != Stores::AllSaved
+            && self.caches.needs_twins(ino)
+            && self.caches.storable_bytes(ino) > 0
     }
 }

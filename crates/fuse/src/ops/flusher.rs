@@ -5,7 +5,7 @@
 
 use std::{
     cell::Cell,
-    os::fd::{AsRawFd, OwnedFd, RawFd},
+    os::fd::{AsFd, AsRawFd, OwnedFd, RawFd},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
@@ -79,6 +79,14 @@ impl Filesystem {
     pub(super) async fn write_back_by_opening(&self, ino: Ino) -> bool {
         let (threads, (sender, is_saved)) = (self.flusher.threads.clone(), oneshot::channel());
         let Some(seen) = self.caches.door.peek(ino).await else { return false };
+        if self
+            .barriers
+            .flush_state
+            .get()
+            .is_some_and(|it| it.is_clean(seen.file.as_fd()).unwrap_or(false))
+        {
+            return true;
+        }
         drop(self.caches.borrowers.run(move |_| {
             let fd = seen.file.as_raw_fd();
             // SAFETY: that only names the descriptor, in the process's table.

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
+use crate::barrier::Filling;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// How long a refresh waits for reads, before it goes round them.
@@ -92,21 +93,25 @@ impl Filesystem {
 
     /// Has the kernel write back whatever has been stored into mappings of the request's file.
     pub(super) async fn save_stores(&self, request: &Request) {
-        self.write_back_or_purge(request.ino, self.write_back_for(request)).await;
+        let keeps_pages = self.caches.features.waits_for_write_backs();
+        let write_back = async { keeps_pages && self.write_back_for(request).await };
+        self.write_back_or_purge(request.ino, write_back).await;
     }
 
-    /// The same, with all that an `fsync` would add, for a call that has no descriptor of the file on this node.
+    /// The same for a call that has no descriptor of the file on this node.
     pub async fn fetch_stores(&self, ino: Ino) {
-        self.write_back_or_purge(ino, self.write_back_by_opening(ino)).await;
-        self.settle_orphans(ino).await;
+        let caches = &self.caches;
+        let can_outwait =
+            caches.features.waits_for_write_backs() || caches.write_backs.get().is_some();
+        let write_back = async { can_outwait && self.write_back_by_opening(ino).await };
+        self.write_back_or_purge(ino, write_back).await;
+        self.save_held_pages(ino).await;
     }
 
     /// `write_back` keeps the pages, and gives false if it could not be done.
     async fn write_back_or_purge(&self, ino: Ino, write_back: impl Future<Output = bool>) {
         let caches = &self.caches;
-        if caches.with_inode(ino, |inode| inode.spares_pages()) == Some(true)
-            && !(caches.features.waits_for_write_backs() && write_back.await)
-        {
+        if caches.with_inode(ino, |inode| inode.spares_pages()) == Some(true) && !write_back.await {
             caches.start_purge(ino);
         }
         if caches.needs_twins(ino) {
@@ -139,6 +144,11 @@ impl Filesystem {
             self.caches.borrowers.is_busy() && caller::is_from_process(request, std::process::id())
         };
         (matches!(op, Op::Flush(_)) && is_ours()).then(|| self.done(request))
+    }
+
+    pub(super) async fn cover_pages(&self, ino: Ino, pages: &Range<u64>) -> Filling {
+        let _waiting = self.caches.hold_read(ino, pages.clone());
+        self.barriers.cover_pages().await
     }
 
     /// Gives leave to fill these pages, if programs may store into them.

@@ -82,8 +82,9 @@ impl Filesystem {
             }
             let contact = self.contact_for(ino, &pages).await?;
             self.catch_up_for_pages(ino, &pages).await;
-            let mut claim = None;
+            let (mut claim, mut _filling) = (None, None);
             if self.caches.needs_twins(ino) {
+                _filling = Some(Box::pin(self.cover_pages(ino, &pages)).await);
                 claim = Box::pin(self.claim_pages(ino, &pages, restarts)).await?;
             }
             // It may have to wait for another node's write token.
@@ -107,6 +108,7 @@ impl Filesystem {
                 held_up = self.caches.transfer(ino, measure).await?;
             }
             self.check_pages(ino)?;
+            self.check_stores_can_be_saved(ino)?;
             if (len == u64::from(args.size)
                 || Box::pin(self.may_end_at(request, args, args.offset + len)).await?)
                 && self
