@@ -23,9 +23,9 @@ That covers creates, links, unlinks, renames, truncations by name, `touch` and `
 **What is left,** by reading.
 
 - A hidden caller, as through `io_uring`, has the kernel's verdict taken on trust if the answer depends on its other groups, if it is user 0, if it truncates or sets an attribute, or if it was sent back for that inode in the last minute.
-  So a `chmod` that lands between the kernel's check and the daemon's look can still miss it.
-- An `open` is not judged again (X6), nor are the directories above the one that changes, which a local file system does not hold either.
-- The simulator's model of names has no users yet.
+  That trust ends if the mode or the owners are not the ones that the kernel has. So a `chmod` can miss such a caller only if another thread shows the kernel the new mode between its check and the daemon's look.
+  A change of the list alone needs no such thread.
+- An `open` is not judged again, nor are the directories above the one that changes. A local file system holds neither between its check and the call's end, and the kernel [checks by current permissions](bug-x6-old-permissions-after-a-timeout.md).
 
 **Cost.** About 20 bytes in each such entry. A caller that the mode does not plainly allow costs one to four reads of `/proc`. A `chgrp` of a file that others have cached waits for them, as a `chown` does.
 

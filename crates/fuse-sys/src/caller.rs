@@ -187,6 +187,14 @@ pub fn holds(request: &Request, capability: Capability) -> Option<bool> {
     Some(effective >> capability as u32 & 1 == 1)
 }
 
+/// Whether its writes leave set-id bits alone. That takes the capability in the machine's own user namespace.
+pub fn keeps_set_id(request: &Request) -> bool {
+    let users = |thread| std::fs::read_link(format!("/proc/{thread}/ns/user")).ok();
+    holds(request, Capability::KeepSetId).map_or(request.caller.uid == 0, |has| {
+        has && users(request.pid) == users(std::process::id())
+    })
+}
+
 /// Whether the caller has the capability over this inode. Anyone can have them all in a user
 /// namespace of their own, where they count only over the users and groups that it maps.
 pub fn is_capable(request: &Request, capability: Capability, attr: &Attr) -> bool {

@@ -48,6 +48,10 @@ impl Stack {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
 
+    pub fn is_in_chown(&self) -> bool {
+        self.0.contains(" chown_common")
+    }
+
     pub fn is_in_unlink(&self) -> bool {
         self.0.contains("unlink") && !self.0.contains(" ovl_")
     }
@@ -123,7 +127,11 @@ impl Stack {
 
     /// Whether the thread is checking its right to change or open a directory.
     pub fn checks_end_of_path(&self) -> bool {
-        self.0.contains(" fuse_permission+") && !self.is_walking()
+        self.checks_permission() && !self.is_walking()
+    }
+
+    pub fn checks_permission(&self) -> bool {
+        self.0.contains(" fuse_permission+")
     }
 }
 

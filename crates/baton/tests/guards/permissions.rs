@@ -103,7 +103,6 @@ assert os.stat("mnt/2/shot").st_mode & 0o7777 == 0o2775
     );
 }
 
-/// An open bug.
 #[test]
 fn a_chown_that_changes_nothing_clears_set_id_bits() {
     python(
@@ -111,6 +110,30 @@ fn a_chown_that_changes_nothing_clears_set_id_bits() {
 os.mknod("mnt/0/tool"); os.chown("mnt/0/tool", USER, USER); os.chmod("mnt/0/tool", 0o6777)
 assert outcome(as_user(lambda: os.chown("mnt/0/tool", -1, -1))) == 0
 assert os.stat("mnt/0/tool").st_mode & 0o7777 == 0o777, "the bits have stayed"
+"#,
+    );
+}
+
+#[test]
+fn set_id_bits_go_and_stay_as_on_a_local_file_system() {
+    python(
+        r#"
+import itertools
+CHOWN, ACT_AS_OWNER, KEEP_SET_ID = 1, 1 << 3, 1 << 4
+calls = {
+    "chown": lambda it: os.chown(it, -1, -1), "chgrp": lambda it: os.chown(it, -1, CREW),
+    "truncate": lambda it: os.truncate(it, 1), "ftruncate": lambda it: os.truncate(os.open(it, os.O_WRONLY), 1),
+    "open": lambda it: open(it, "w"), "fallocate": lambda it: os.posix_fallocate(os.open(it, os.O_WRONLY), 0, 9),
+}
+local = os.memfd_create("local")
+cases = itertools.product(calls, (0o6777, 0o2666), ((USER, 5), (1, 5), (1, CREW)), (0, CHOWN, CHOWN | ACT_AS_OWNER, KEEP_SET_ID))
+for number, (call, mode, owners, capabilities) in enumerate(cases):
+    def result(file):
+        os.chown(file, *owners); os.chmod(file, mode)
+        return outcome(as_user(lambda: calls[call](file), capabilities=capabilities)), oct(os.stat(file).st_mode)
+    os.mknod(f"mnt/0/{number}")
+    ours, linux = result(f"mnt/0/{number}"), result(f"/proc/self/fd/{local}")
+    assert ours == linux, (call, oct(mode), owners, capabilities, ours, linux)
 "#,
     );
 }

@@ -5,15 +5,15 @@
 //! So once we know of new permissions no reply carries the old ones, and `GETATTR` waits until a
 //! thread of ours has seen the new ones in the kernel.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
-use baton_fuse_proto::request::Request;
-use baton_wire::{
-    Ino,
-    fs::{Attr, Kind},
-};
+use baton_fuse_proto::request::{Node, Request};
+use baton_wire::fs::{Attr, Kind};
+use futures::future::OptionFuture;
 
-use crate::{Caches, STEP_LIMIT, inode::Permissions};
+use crate::{Caches, Inode, inode::Permissions};
+
+const RETRY_AFTER: Duration = Duration::from_millis(1);
 
 impl Caches {
     /// What to put into a reply, instead of attributes that newer ones may have overtaken.
@@ -26,27 +26,56 @@ impl Caches {
         }
     }
 
-    pub fn must_push_permissions(&self, request: &Request) -> bool {
-        self.with_inode(request.ino, |inode| inode.has_new_permissions) == Some(true)
-            && !self.door.is_thread(request.pid)
+    /// Whether the kernel is known to have this mode and these owners.
+    pub fn has_permissions_of(&self, attr: &Attr) -> bool {
+        let has = |it: &mut Inode| {
+            !it.has_new_permissions && Permissions::of(it.told()) == Permissions::of(attr)
+        };
+        self.with_inode(attr.ino, has) == Some(true)
     }
 
-    /// It gives up if the inode is out of our reach, as a directory is that has been removed.
-    pub async fn push_permissions(self: &Rc<Self>, ino: Ino) {
+    /// Nothing is recorded of what the kernel has under a spare id.
+    pub fn must_push_permissions(&self, request: &Request) -> bool {
+        let is_new = self.with_inode(request.ino, |inode| inode.has_new_permissions) == Some(true);
+        (is_new || self.is_spare(request.node) && self.door.can_open_inodes())
+            && !self.door.is_thread(request.pid)
+            && self.door.errand(request.pid).is_none()
+    }
+
+    /// False if the kernel may still have older permissions under this id when the time is up.
+    pub async fn push_permissions(self: &Rc<Self>, node: Node, limit: Duration) -> bool {
+        let ino = self.ino_of(node);
         let told = || self.with_inode(ino, |inode| *inode.told());
         let push = async {
-            loop {
-                let seen = match told()?.kind {
-                    Kind::Dir => self.door.visit(self.path_of(self.own_node(ino))?).await,
-                    _ => self.knock(ino).await,
-                };
-                let seen = seen.filter(|seen| seen.ino == ino)?;
-                if seen.permissions == Permissions::of(&told()?) {
-                    return Some(());
+            while let Some(attr) = told() {
+                match self.fetch_permissions(node, &attr).await {
+                    // A trial node reaches a directory only by its path, which it may have lost.
+                    None if !self.door.can_open_inodes() => break,
+                    seen if seen == told().as_ref().map(Permissions::of) => break,
+                    _ => self.host.sleep(RETRY_AFTER).await,
                 }
             }
+            if !self.is_spare(node) {
+                self.with_inode(ino, |inode| inode.has_new_permissions = false);
+            }
         };
-        let _ = self.host.timeout(STEP_LIMIT, push).await;
-        self.with_inode(ino, |inode| inode.has_new_permissions = false);
+        self.host.timeout(limit, push).await.is_ok()
+    }
+
+    /// Has the kernel ask for the attributes, and gives what it has afterwards.
+    async fn fetch_permissions(self: &Rc<Self>, node: Node, attr: &Attr) -> Option<Permissions> {
+        let seen = if attr.kind != Kind::Dir && !self.is_spare(node) {
+            self.knock(attr.ino).await
+        } else {
+            let visit = self.path_of(node).map(|path| self.door.visit(path));
+            let seen = OptionFuture::from(visit).await.flatten().filter(|it| it.ino == attr.ino);
+            // Opening it by its id ends its name's lifetime.
+            if seen.is_some() && self.following(attr.ino).is_none() {
+                seen
+            } else {
+                self.door.visit_id(node).await
+            }
+        };
+        Some(seen?.permissions)
     }
 }

@@ -24,7 +24,7 @@ use baton_fuse_proto::{convert, request::Node};
 use baton_fuse_sys::{
     caller,
     device::Device,
-    mount,
+    inodes, mount,
     pool::{Pool, Watched},
     shortage::{duplicate, outwait},
 };
@@ -273,6 +273,15 @@ impl Door {
                 rustix::fs::statx(&dir, "", flags, StatxFlags::BASIC_STATS).ok().map(|_| dir)
             };
             Seen::of(as_visitor(way, fetch)?)
+        })
+    }
+
+    /// The same for an id to which no path need lead.
+    pub fn visit_id(&self, node: Node) -> impl Future<Output = Option<Seen>> + 'static {
+        self.run(&self.threads, move |held, way| {
+            let inode = inodes::open(held.anchor.as_ref()?.as_fd(), node)?;
+            as_visitor(way, || inodes::refetch(inode.as_fd())).ok()?;
+            Seen::of(inode)
         })
     }
 

@@ -123,7 +123,7 @@ impl Filesystem {
         }
         let mut attr = self.tellable(attr, since, need).await?;
         if self.caches.must_push_permissions(request) {
-            Box::pin(self.caches.push_permissions(request.ino)).await;
+            Box::pin(self.bring_permissions(request)).await?;
             attr = self.tellable(attr, since, need).await?;
         }
         while self.caches.is_overcounted(attr.ino) {

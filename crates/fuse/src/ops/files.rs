@@ -16,7 +16,7 @@ use baton_wire::{
     fs::{Attr, SetAttr},
 };
 
-use super::{Filesystem, Result, programs::Use};
+use super::{Filesystem, Result, programs::Use, rights::Act};
 
 /// How long after a recall or a truncation a file is opened past the page cache.
 const COOL_DOWN: Duration = Duration::from_secs(5);
@@ -62,7 +62,9 @@ impl Filesystem {
             self.check_not_running(request, ino).await?;
             let drop_privileges = flags.unprivileged;
             let set = SetAttr { size: Some(0), drop_privileges, ..Default::default() };
-            let (_, unsettled) = self.truncate(ino, set).await?;
+            let (_, unsettled) = self
+                .if_allowed(request, &[Act::Write(ino)], || self.truncate(request, ino, set))
+                .await?;
             if !flags.settles_at_close() || !self.barriers.cover_committed(ino).await {
                 unsettled.settle().await?;
             }

@@ -10,6 +10,7 @@ use baton_fuse_sys::caller::{self, Capability, is_in_group};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, SetAttr, SetTime},
+    timing::PUSH_LIMIT,
 };
 
 use super::{Filesystem, Result, attrs::ACLS, rights::Act};
@@ -62,9 +63,26 @@ impl Filesystem {
                 set.uid.get_or_insert(caller.uid);
             }
         }
+        // With both ids -1, a `chown` sends the same empty request as the kernel does before some writes.
+        let is_bare_chown = set == SetAttr::default()
+            && self.stack_of(request).await.is_some_and(|it| it.is_in_chown());
+        if is_bare_chown || set.drop_privileges {
+            let attr = self.client.stat(ino).await?;
+            let loses_group = loses_set_group(request, &attr);
+            if attr.kind != Kind::Dir && (loses_group || u32::from(attr.mode) & libc::S_ISUID != 0)
+            {
+                // Linux takes that for a `chmod`.
+                if caller.uid != attr.uid
+                    && caller::holds(request, Capability::ActAsOwner) == Some(false)
+                {
+                    return Err(Errno::PERM);
+                }
+                (set.drop_privileges, set.drop_set_group) = (true, loses_group);
+            }
+        }
         let capability = match (set.atime, set.mtime) {
             _ if set.uid.is_some() || set.gid.is_some() => Capability::Chown,
-            _ if set.mode.is_some() => Capability::ActAsOwner,
+            _ if set.mode.is_some() || set.drop_privileges => Capability::ActAsOwner,
             (None, None) => return self.client.set_attr(ino, set).await,
             // Whoever may write may do this too.
             (Some(SetTime::Now), Some(SetTime::Now)) => {
@@ -85,7 +103,7 @@ impl Filesystem {
             && let Ok(attr) = self.client.stat(ino).await
             && self.tellable(attr, since, Need::Reply).await.is_ok()
         {
-            self.caches.push_permissions(ino).await;
+            self.caches.push_permissions(self.caches.own_node(ino), PUSH_LIMIT).await;
         }
     }
 
@@ -97,4 +115,15 @@ impl Filesystem {
         let attr = self.client.stat(request.ino).await?;
         Ok(attr.kind == Kind::Dir && u32::from(attr.mode) & libc::S_ISVTX != 0)
     }
+}
+
+/// Whether the caller's `chown` or unprivileged truncation clears the file's set-group-id bit.
+pub(super) fn loses_set_group(request: &Request, attr: &Attr) -> bool {
+    let has = |bit| u32::from(attr.mode) & bit != 0;
+    let may_keep = || {
+        request.caller.gid == attr.gid
+            || is_in_group(request, attr.gid) == Some(true)
+            || caller::is_capable(request, Capability::KeepSetId, attr)
+    };
+    has(libc::S_ISGID) && (has(libc::S_IXGRP) || !may_keep())
 }

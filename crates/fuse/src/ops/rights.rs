@@ -3,6 +3,7 @@
 //! The kernel checks a change before it asks for it, and another node's `chmod` can come in between. So each
 //! is judged here too, and made only [if those permissions still hold](baton_wire::premise).
 
+use baton_fuse_coherence::STEP_LIMIT;
 use baton_fuse_proto::request::Request;
 use baton_fuse_sys::caller::{self, Capability, is_in_group};
 use baton_wire::{
@@ -61,8 +62,21 @@ impl Filesystem {
         }
     }
 
+    /// Wait for this before answering a `GETATTR` whose permissions the kernel may not have. It checks a call
+    /// against its inode, whereas a `stat` is shown the reply.
+    pub(super) async fn bring_permissions(&self, request: &Request) -> Result {
+        if self.caches.push_permissions(request.node, STEP_LIMIT).await
+            || self.stack_of(request).await.is_some_and(|it| !it.checks_permission())
+            || self.caches.push_permissions(request.node, PATIENCE).await
+        {
+            return Ok(());
+        }
+        tracing::warn!(ino = %request.ino, "EIO: the kernel could not be given the new permissions");
+        Err(Errno::IO)
+    }
+
     /// Of a caller that `/proc` does not show, only the kernel knows the groups and capabilities. Its verdict
-    /// stands at `is_first`, unless that looks wrong. `ESTALE` has it check again.
+    /// stands at `is_first`, unless that looks wrong, or it had other permissions. `ESTALE` has it check again.
     pub(super) async fn allow(
         &self,
         request: &Request,
@@ -93,7 +107,8 @@ impl Filesystem {
         if !is_allowed && !is_likely && matches!(act, Act::Touch(_)) {
             return Err(Errno::ACCES);
         }
-        if !(is_allowed || is_first && (is_likely || self.refusals.has_refused(request))) {
+        let is_as_judged = is_first && self.caches.has_permissions_of(&attr);
+        if !(is_allowed || is_as_judged && (is_likely || self.refusals.has_refused(request))) {
             return Err(Errno::STALE);
         }
         if let Act::ChangeName(_, name) = act
@@ -162,7 +177,7 @@ fn verdict(request: &Request, attr: &Attr, list: Option<&Bytes>, wanted: u16) ->
     };
     // The group's bits in the mode are the list's mask.
     let allows = |rights: u16| covers(rights & attr.mode >> 3);
-    let (mut is_member, mut is_in_doubt, mut may_be_barred) = (false, false, false);
+    let (mut is_member, mut may_be_allowed, mut may_be_barred) = (false, false, false);
     for (tag, rights, id) in entries {
         let group = match tag {
             TAG_USER if id == caller.uid => return Some(allows(rights)),
@@ -175,12 +190,32 @@ fn verdict(request: &Request, attr: &Attr, list: Option<&Bytes>, wanted: u16) ->
             Some(true) => is_member = true,
             Some(false) => {}
             None => {
-                is_in_doubt = true;
+                may_be_allowed |= allows(rights);
                 may_be_barred |= !allows(rights);
             }
         }
     }
     let is_allowed = !is_member && covers(attr.mode);
-    // A group that allows as much as the others get cannot take that away.
-    (!is_in_doubt || is_allowed && !may_be_barred).then_some(is_allowed)
+    // A group matters only if it would overturn that.
+    let is_in_doubt = if is_allowed { may_be_barred } else { may_be_allowed };
+    (!is_in_doubt).then_some(is_allowed)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_fuse_coherence::Door;
+    use baton_fuse_proto::request::{Node, UNKNOWN_THREAD};
+    use baton_wire::fs::Caller;
+
+    use super::*;
+
+    #[test]
+    fn a_hidden_caller_is_in_doubt_only_if_a_group_would_change_the_verdict() {
+        let caller = Caller { uid: 5, gid: 5 };
+        let request =
+            Request { unique: 1, node: Node(2), ino: Ino(2), pid: UNKNOWN_THREAD, caller };
+        let judge =
+            |mode| verdict(&request, &Attr { mode, uid: 1, gid: 1, ..Door::attr() }, None, WRITE);
+        assert_eq!([0o755, 0o775, 0o757, 0o777].map(judge), [Some(false), None, None, Some(true)]);
+    }
 }

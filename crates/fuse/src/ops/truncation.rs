@@ -12,7 +12,7 @@ use baton_wire::{
 };
 use futures::FutureExt;
 
-use super::{Filesystem, Result, rights::Act};
+use super::{Filesystem, Result, owner::loses_set_group, rights::Act};
 
 impl Filesystem {
     /// Serves a `SETATTR` that has a size.
@@ -39,7 +39,8 @@ impl Filesystem {
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
         let by_name = (args.valid & abi::set::HANDLE == 0).then_some(Act::Write(ino));
-        let truncation = self.if_allowed(request, by_name.as_slice(), || self.truncate(ino, set));
+        let truncation =
+            self.if_allowed(request, by_name.as_slice(), || self.truncate(request, ino, set));
         let (own, unsettled) = self.truncate_unless_locked(request, args, truncation).await?;
         if unsettled.is_watched() && !self.is_settled_later(request, args).await {
             // Other nodes' refreshes wait for their reads, and those for the write token.
@@ -122,7 +123,15 @@ impl Filesystem {
 
     /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.
     /// The pages keep their old version, so the next `GETATTR` purges them.
-    pub(super) async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<(Attr, Unsettled)> {
+    pub(super) async fn truncate(
+        &self,
+        request: &Request,
+        ino: Ino,
+        mut set: SetAttr,
+    ) -> Result<(Attr, Unsettled)> {
+        if set.drop_privileges {
+            set.drop_set_group = loses_set_group(request, &self.client.stat(ino).await?);
+        }
         // A file that is being rewritten here is as restless as one that another node rewrites.
         let now = self.host().now();
         self.caches.with_inode(ino, |inode| {

@@ -230,7 +230,8 @@ impl Filesystem {
         // Refreshes must not wait for this call, since it may wait for a yield, and that for a refresh.
         let freeze = grows.then(|| self.caches.freeze(ino));
         // The kernel leaves this to us, but does not say whether the caller is privileged.
-        let file = self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
+        let file =
+            self.drop_privileges(request, args.handle, !caller::keeps_set_id(request)).await?;
         // Until the caller has finished, the kernel takes no size, and a read that finds the file shorter
         // is held. So if anything is to wait for pages, no other node may cut the file meanwhile.
         let frozen = if grows { self.frozen_size(ino).await } else { None };
