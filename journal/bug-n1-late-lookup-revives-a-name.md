@@ -26,6 +26,6 @@ The test still failed, since a listing that waits for a `userfaultfd` is asleep,
 **A suspend** stops the kernel's clock and not ours, so for 2 s after a resume the kernel still used names whose lifetimes we took to be over. Before it gives a directory's permissions the daemon now compares
 the two clocks, and after a suspend it holds those replies back for 2 s (`cache/suspend.rs`). This was found by reading. No test can suspend a machine: ours shows the daemon such clocks, and sees a walk wait.
 
-A thread that is on a processor shows no stack, so two such looks, at least a millisecond apart, stand in for proof that it has landed. Acting on a reply takes microseconds.
+A thread that is on a processor shows no stack, so it [must have used a millisecond there](bug-n1-x8-timers-stood-for-proof.md). Acting on a reply takes microseconds.
 
 **Tests.** `a_lookup_that_wakes_late_does_not_bring_a_replaced_directory_back`, in `coherence/evictions.rs`, and `coherence/latecomers.rs`.

@@ -1,4 +1,4 @@
-# reloads-6: a directory's rename waits with no limit for a background job on another node (open)
+# reloads-6: a directory's rename waits with no limit for a background job on another node
 
 **Found by** an outside tester of reloads (a model).
 
@@ -9,6 +9,10 @@
 **Cause,** by reading. `steps_taken` (`fuse-coherence/src/ttl/in_flight.rs`) waits until each thread that has been let into the parent has run again, though it may want another name.
 `drain_walks` (`fuse-coherence/src/moves/places.rs`) stops the clock of 2 s meanwhile.
 
-**Not fixed yet.** The fix to try: raise the priority of a thread that a move is waiting for, until it has taken its step.
+**Fix.** Priority inheritance. After 0.5 s, a helper makes each such thread real-time for 0.1 ms at each look, until it has taken its step (`fuse-sys/src/nudge.rs`). Evictions wait for the same threads, and gain likewise.
+A time limit would bring back a false `ENOENT` from `getcwd`. A lower niceness would not help a job whose whole control group is starved. Neither was built.
 
-**Test.** It has none.
+**Cost.** A program can see that policy during the loan, and a child that it starts just then has the ordinary policy and niceness.
+A kernel that gives the job's control group no real-time budget refuses the loan, and the wait is then as before.
+
+**Tests.** `coherence`: `latecomers::a_starved_thread_does_not_hold_up_others_in_its_directory`, which failed before, and `sleepers::a_move_does_not_wait_long_for_a_starved_walker`. The tester's own case needs a machine to itself, and was not run again.

@@ -17,6 +17,7 @@ pub mod init;
 pub mod inodes;
 pub mod look;
 pub mod mount;
+pub mod nudge;
 pub mod pool;
 pub mod power;
 pub mod processes;

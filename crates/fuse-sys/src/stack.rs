@@ -139,8 +139,8 @@ impl Stack {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Progress {
     MayBeWaking,
-    /// It is running or waiting for a processor, and its stack shows nothing of ours.
-    NoSign,
+    /// It is on a processor, so its stack shows nothing. It has used this much time on them.
+    Running(Duration),
     MovedOn,
 }
 
@@ -155,12 +155,37 @@ pub fn progress(thread: Subject) -> Seen<Progress> {
     Ok(match state_of(thread)? {
         // Our reply made it runnable, and until it has acted on that it can wait only for locks.
         'R' | 'D' => match thread.read("stack")? {
-            stack if !stack.contains(" fuse_") || waits_for_page(&stack) => Progress::NoSign,
+            stack if !stack.contains(" fuse_") || waits_for_page(&stack) => {
+                elsewhere(thread, &stack)?
+            }
             _ => Progress::MayBeWaking,
         },
         _ if waits_for_listings_buffer(thread)? => Progress::MayBeWaking,
         _ => Progress::MovedOn,
     })
+}
+
+/// For a thread whose stack has shown nothing of ours. One that has run meanwhile shows nothing, or only a part.
+fn elsewhere(thread: Subject, stack: &str) -> Seen<Progress> {
+    if !stack.is_empty() && thread.read("stack")? == stack {
+        return Ok(Progress::MovedOn);
+    }
+    processor_time(thread).map(Progress::Running)
+}
+
+fn processor_time(thread: Subject) -> Seen<Duration> {
+    const USER_TIME_FIELD: usize = 11;
+    const TICK: Duration = Duration::from_millis(10);
+    let exact = |text: String| Some(Duration::from_nanos(text.split(' ').next()?.parse().ok()?));
+    let coarse = |text: String| {
+        let times = text.rsplit_once(") ")?.1.split(' ').skip(USER_TIME_FIELD).take(2);
+        times.map(|ticks| Some(TICK * ticks.parse().ok()?)).sum::<Option<_>>()
+    };
+    // Not every kernel keeps the first.
+    match thread.read("schedstat").ok().and_then(exact).filter(|it| !it.is_zero()) {
+        Some(time) => Ok(time),
+        None => coarse(thread.read("stat")?).ok_or(Unseen::CannotTell),
+    }
 }
 
 /// That is an ordinary sleep if a `userfaultfd` is to supply the page.
@@ -179,7 +204,8 @@ pub fn progress_of_step(thread: Subject) -> Seen<Progress> {
     }
     match thread.read("stack") {
         Ok(stack) if is_in_step(&stack) => Ok(Progress::MayBeWaking),
-        Ok(_) | Err(Unseen::Hidden) => Ok(Progress::NoSign),
+        Ok(stack) => elsewhere(thread, &stack),
+        Err(Unseen::Hidden) => Ok(Progress::MovedOn),
         Err(unseen) => Err(unseen),
     }
 }

@@ -5,11 +5,12 @@ use std::{fs, io};
 use baton_host::Set;
 
 /// None can be inlined away: each is global, or called through a table, or large and has several callers.
-const RELIED_ON: [&str; 17] = [
+const RELIED_ON: [&str; 18] = [
     "filemap_read",
     "invalidate_inode_pages2",
     "invalidate_inode_pages2_range",
     "truncate_inode_pages_range",
+    "chown_common",
     "filename_lookup",
     "link_path_walk",
     "path_lookupat",

@@ -363,7 +363,7 @@ fn stop_when_idle(thread: i32) {
 }
 
 /// Makes the call while the daemon's threads of this name get no processor, for longer than a mover waits for a lock.
-fn while_starving<T>(daemon: u32, name: &str, call: impl FnOnce() -> T) -> T {
+pub fn while_starving<T>(daemon: u32, name: &str, call: impl FnOnce() -> T) -> T {
     let (stopped, have_stopped) = mpsc::channel();
     thread::scope(|scope| {
         scope.spawn(move || {

@@ -13,14 +13,21 @@ use std::{
 
 use rustix::{
     fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, linkat, statx},
+    mm::{MapFlags, ProtFlags, mmap, munmap},
     thread::{CpuSet, sched_getcpu, sched_setaffinity},
 };
 
 use crate::{
     Progress,
-    common::Cluster,
+    common::{
+        Cluster,
+        starved::{Starved, restart_with_mock_proc},
+    },
+    jams::while_starving,
+    latecomers::while_asleep,
     names::{as_nobody, directory},
     pages::{checked_length, pattern, write_durably, writer},
+    places::Program,
     rounds, while_checking,
 };
 
@@ -203,4 +210,55 @@ fn an_old_reply_that_lands_late_does_not_undo_a_chmod() {
             }
         });
     });
+}
+
+/// The kernel is made to discard a mapped file's attributes, so only a thread of the daemon's brings it the mode.
+#[test]
+fn a_chmod_binds_a_mount_whose_threads_are_slow_to_tell_the_kernel() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("plate"));
+    fs::write(&there, "secret").unwrap();
+    let file = File::options().read(true).write(true).open(&here).unwrap();
+    let how = MapFlags::SHARED | MapFlags::POPULATE;
+    // SAFETY: a new mapping, which is never read.
+    let map = unsafe { mmap(std::ptr::null_mut(), 1, ProtFlags::READ, how, &file, 0) }.unwrap();
+    fs::set_permissions(&there, Permissions::from_mode(0o600)).unwrap();
+    let opened = while_starving(cluster.pid(0), "fuse-door", || as_nobody(|| File::open(&here)));
+    // SAFETY: nothing refers to it.
+    unsafe { munmap(map, 1) }.unwrap();
+    assert_eq!(opened.unwrap_err().raw_os_error(), Some(libc::EACCES));
+}
+
+#[test]
+fn a_move_does_not_wait_long_for_a_starved_walker() {
+    let cluster = Cluster::up();
+    for round in 0..4 {
+        let [here, there] = directory(&cluster, round);
+        fs::create_dir(there.join("blue")).unwrap();
+        let (dir, _idler) = (handle(&here), Program::within(&here.join("blue")));
+        let look = || _ = rustix::fs::statat(&dir, "absent", AtFlags::empty());
+        let waited = while_asleep(look, || {
+            let began = Instant::now();
+            fs::rename(there.join("blue"), there.join("green")).unwrap();
+            began.elapsed()
+        });
+        assert!(waited < Duration::from_secs(4), "{waited:?}");
+    }
+}
+
+/// Such a thread shows no stack. A hypervisor can keep its processor for any time.
+#[test]
+fn a_move_waits_for_a_walker_that_is_on_a_processor_and_does_not_get_on() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 0);
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir(there.join("blue")).unwrap();
+    let _idler = Program::within(&here.join("blue"));
+    let stalled = Starved::on_its_processor(&cluster);
+    assert!(!here.join("absent").exists());
+    let mover = thread::spawn(move || fs::rename(there.join("blue"), there.join("green")).unwrap());
+    thread::sleep(Duration::from_secs(1));
+    assert!(!mover.is_finished());
+    drop(stalled);
+    mover.join().unwrap();
 }

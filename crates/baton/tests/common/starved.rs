@@ -30,12 +30,25 @@ pub struct Starved(PathBuf);
 
 impl Starved {
     pub fn this_thread(cluster: &Cluster) -> Self {
+        Self::with_stack(
+            cluster,
+            "[<0>] request_wait_answer+0x0/0x1\n[<0>] fuse_lookup_name+0x0/0x1\n",
+        )
+    }
+
+    /// It seems to have a CPU, and to use no time there.
+    pub fn on_its_processor(cluster: &Cluster) -> Self {
+        Self::with_stack(cluster, "")
+    }
+
+    fn with_stack(cluster: &Cluster, stack: &str) -> Self {
         let thread = rustix::thread::gettid().as_raw_nonzero();
         let dir = cluster.dir().join(format!("proc/{thread}/task/{thread}"));
         let files = [
             ("status", "Name:\tjob\nState:\tR (running)\n"),
             ("syscall", "running\n"),
-            ("stack", "[<0>] request_wait_answer+0x0/0x1\n[<0>] fuse_lookup_name+0x0/0x1\n"),
+            ("schedstat", "1 1 1\n"),
+            ("stack", stack),
         ];
         let draft = dir.with_extension("new");
         fs::create_dir_all(&draft).unwrap();

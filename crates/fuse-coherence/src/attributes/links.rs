@@ -9,6 +9,7 @@
 use std::rc::Rc;
 
 use baton_fuse_proto::request::{Node, Request};
+use baton_host::race;
 use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
@@ -46,8 +47,8 @@ impl Caches {
     }
 
     /// Raises the kernel's count for a file that has `links` names left, if that is known, and
-    /// keeps it so until the caller has let go of `dir`.
-    pub async fn overcount(self: &Rc<Self>, ino: Ino, links: Option<u32>, dir: Node) {
+    /// keeps it so until [`Self::end_overcounts`].
+    pub async fn overcount(self: &Rc<Self>, ino: Ino, links: Option<u32>) {
         self.with_inode(ino, |inode| {
             links.inspect(|links| inode.set_links(*links));
             inode.overcounts += 1;
@@ -55,10 +56,26 @@ impl Caches {
         // A knock that lands makes void every reply that was on its way.
         let raise = async { while self.knock(ino).await.is_some_and(|seen| seen.links < 2) {} };
         let _ = self.host.timeout(STEP_LIMIT, raise).await;
-        let caches = self.clone();
+    }
+
+    /// Call it with the reply. The kernel has subtracted once the caller has moved on, or has let go of `dir`.
+    pub fn end_overcounts(self: &Rc<Self>, files: Vec<Ino>, thread: u32, dir: Node) {
+        if files.is_empty() {
+            return;
+        }
+        let (caches, ticket) = (self.clone(), self.in_hand.borrow().ticket_of(thread));
         self.host.spawn(async move {
-            let _ = caches.host.timeout(STEP_LIMIT, caches.pass_lock(dir)).await;
-            caches.with_inode(ino, |inode| inode.overcounts = inode.overcounts.saturating_sub(1));
+            // The lock may have passed to a call that is waiting for the true count.
+            let moved_on = async {
+                match ticket {
+                    Some(ticket) => caches.landed(vec![ticket]).await,
+                    None => caches.host.sleep(STEP_LIMIT).await,
+                }
+            };
+            race(caches.pass_lock(dir), moved_on).await;
+            for ino in files {
+                caches.with_inode(ino, |it| it.overcounts = it.overcounts.saturating_sub(1));
+            }
             caches.progress.notify();
         });
     }

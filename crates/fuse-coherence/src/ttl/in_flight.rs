@@ -11,6 +11,7 @@ use baton_fuse_proto::request::{Node, Request, UNKNOWN_THREAD};
 use baton_fuse_sys::{
     caller::{self, State},
     census, look,
+    nudge::nudge,
     stack::{self, Progress},
 };
 use baton_host::{Map, Set, Time};
@@ -30,6 +31,10 @@ use crate::{
 /// How soon, and at last how often, a thread that is being waited for is looked at.
 const LOOK_FIRST: Duration = Duration::from_millis(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// Hundreds of times the processor time that the kernel needs to act on a reply.
+const ACTING_TAKES: Duration = Duration::from_millis(1);
+/// A thread that others have been waiting for this long is [lent a processor](nudge).
+const NUDGE_AFTER: Duration = Duration::from_millis(500);
 
 /// What one reply gives lifetimes to.
 #[derive(Default)]
@@ -51,8 +56,8 @@ struct Reply {
     gifts: Gifts,
     /// The recorded lifetimes allow for a landing up to [`WAKE_MARGIN`] after this.
     allowed_from: Time,
-    /// Since when every look has found its thread running, with no sign of it.
-    unseen_since: Option<Time>,
+    /// The thread's processor time at the first of the looks in a row that have found it running, with no sign of it.
+    unseen_since: Option<Duration>,
     /// The last look found it asleep, with the reply still in hand.
     is_stuck: bool,
 }
@@ -81,6 +86,11 @@ impl InHand {
             thread,
             Reply { ticket, gifts, allowed_from: now, unseen_since: None, is_stuck: false },
         );
+    }
+
+    /// `None` if the thread cannot be followed, which takes a trial node.
+    pub fn ticket_of(&self, thread: u32) -> Option<Ticket> {
+        self.replies.get(&thread).map(|it| it.ticket)
     }
 
     /// A reply in hand starts the lifetime of whatever its name has been renamed to.
@@ -173,12 +183,16 @@ impl Caches {
     /// Ends once every thread of the machine has been seen outside a step.
     async fn unseen_steps_taken(&self) {
         let mut suspects = self.suspects(false).await;
+        let began = self.host.now();
         while !suspects.is_empty() {
             let copy = suspects.clone();
             let looks = self.survey_threads.run(move |_| census::still_in_step(copy));
             // A look may be behind an `execve` that is waiting for us. The next finds that thread asleep.
             if let Ok(Some(left)) = self.host.timeout(PUSH_LIMIT, looks).await {
                 suspects = left;
+                if self.host.now() - began >= NUDGE_AFTER {
+                    nudge(suspects.iter().map(|it| it.thread).collect()).await;
+                }
             }
         }
     }
@@ -259,12 +273,15 @@ impl Caches {
 
     /// Ends once these replies have landed.
     pub(crate) async fn landed(&self, mut tickets: Vec<Ticket>) {
-        let mut pause = LOOK_FIRST;
+        let (mut pause, began) = (LOOK_FIRST, self.host.now());
         loop {
             let look = async |ticket| self.is_in_hand(ticket).await.then_some(ticket);
             tickets = join_all(tickets.into_iter().map(look)).await.into_iter().flatten().collect();
             if tickets.is_empty() {
                 return;
+            }
+            if self.host.now() - began >= NUDGE_AFTER {
+                nudge(tickets.iter().map(|it| it.0).collect()).await;
             }
             self.host.sleep(pause).await;
             pause = LOOK_EVERY.min(pause * 2);
@@ -325,7 +342,6 @@ impl Caches {
             return false;
         };
         let look = if step.is_some() { stack::progress_of_step } else { stack::progress };
-        let began = self.host.now();
         let progress = Progress::at_worst(look::at(&self.host, thread, look).await);
         let mut in_hand = self.in_hand.borrow_mut();
         let Some(reply) = in_hand.replies.get_mut(&thread).filter(|it| it.ticket == ticket) else {
@@ -333,13 +349,16 @@ impl Caches {
         };
         reply.is_stuck =
             progress == Progress::MayBeWaking && caller::state(thread) != Some(State::Runnable);
-        // A thread on a processor shows nothing. It may have been put there just now, but acting on
-        // a reply takes it microseconds, and if it is put off again in the midst, that shows.
-        let now = self.host.now();
-        reply.unseen_since =
-            (progress == Progress::NoSign).then(|| reply.unseen_since.unwrap_or(now));
-        let is_in_hand = progress != Progress::MovedOn
-            && reply.unseen_since.is_none_or(|since| began < since + LOOK_FIRST);
+        // If it is put off again in the midst, that shows.
+        let is_in_hand = match progress {
+            Progress::Running(used) => {
+                used < *reply.unseen_since.get_or_insert(used) + ACTING_TAKES
+            }
+            _ => {
+                reply.unseen_since = None;
+                progress == Progress::MayBeWaking
+            }
+        };
         drop(in_hand);
         if !is_in_hand {
             self.has_landed(thread);

@@ -358,12 +358,13 @@ impl Filesystem {
             self.announce_move(&[dir]).await;
         }
         self.caches.show_changes(&[request.node]).await;
-        self.keep_linked(&files, &[request.node]).await;
+        let overcounted = self.keep_linked(&files, &[request.node]).await;
         for ino in files {
             self.caches.with_inode(ino, |inode| inode.aliases.remove(place));
         }
         self.caches.removed((request.node, name));
         self.caches.await_landing(request.pid);
+        self.caches.end_overcounts(overcounted, request.pid, request.node);
         self.done(request)
     }
 
@@ -435,10 +436,10 @@ impl Filesystem {
         }
         self.announce_rename(places, renamed, swapped).await;
         self.caches.show_changes(&[request.node, to_dir]).await;
-        if mode == RenameMode::Replace {
-            self.keep_linked(&files, &[request.node, to_dir]).await;
-        }
+        let replaced = if mode == RenameMode::Replace { &files[..] } else { &[] };
+        let overcounted = self.keep_linked(replaced, &[request.node, to_dir]).await;
         self.caches.await_landing(request.pid);
+        self.caches.end_overcounts(overcounted, request.pid, to_dir);
         self.done(request)?;
         drop((own, notices));
         if closure.is_some() {
@@ -448,20 +449,22 @@ impl Filesystem {
     }
 
     /// The kernel is about to lower its link count for one of these files. The change was made in
-    /// these directories, and the file's name was in the last.
-    async fn keep_linked(&self, files: &[Ino], dirs: &[Node]) {
-        let (mut closure, dir) = (None, dirs[dirs.len() - 1]);
+    /// these directories. Gives the files that are now overcounted.
+    async fn keep_linked(&self, files: &[Ino], dirs: &[Node]) -> Vec<Ino> {
+        let (mut closure, mut overcounted) = (None, Vec::new());
         for &ino in files {
             if self.client.cached_attr(ino).is_some_and(|attr| attr.nlink == 0) {
                 continue;
             }
             closure.get_or_insert_with(|| self.caches.close(dirs));
             match self.host().timeout(RECOUNT_LIMIT, self.client.stat(ino)).await {
-                Ok(Err(Errno::STALE) | Ok(Attr { nlink: 0, .. })) => {}
-                Ok(Ok(attr)) => self.caches.overcount(ino, Some(attr.nlink), dir).await,
-                _ => self.caches.overcount(ino, None, dir).await,
+                Ok(Err(Errno::STALE) | Ok(Attr { nlink: 0, .. })) => continue,
+                Ok(Ok(attr)) => self.caches.overcount(ino, Some(attr.nlink)).await,
+                _ => self.caches.overcount(ino, None).await,
             }
+            overcounted.push(ino);
         }
+        overcounted
     }
 
     /// What the kernel would get wrong if a rename's names had come to mean something else.
