@@ -30,6 +30,7 @@ That covers creates, links, unlinks, renames, truncations by name, `touch` and `
 **Cost.** About 20 bytes in each such entry. A caller that the mode does not plainly allow costs one to four reads of `/proc`. A `chgrp` of a file that others have cached waits for them, as a `chown` does.
 
 **Tests.** `permissions` in `guards`. Three failed before: the race, at its 18th round; the sticky directory; and the old descriptor. The fourth shows that harmless `chmod`s fail no call.
+The simulator's model of names has `chmod` and an ordinary user, with and without faults: `differential::no_change_is_applied_that_a_chmod_has_forbidden`. With no premises it fails at its first seed.
 
 **What its tester (a model) found.**
 

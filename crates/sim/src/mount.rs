@@ -17,6 +17,7 @@ use baton_host::{Gate, Host};
 use baton_wire::{
     Errno, Ino, NodeId, Role,
     fs::{Attr, Caller, Entry, Kind, Lock, Name, NewInode, RenameMode, SetAttr, XattrMode},
+    premise::{self, Premise},
 };
 use baton_world::World;
 use bytes::Bytes;
@@ -44,6 +45,8 @@ pub struct Mount {
     calls: Gate,
     /// The kernel lets one rename between directories run at a time.
     renaming: Gate,
+    /// Changes of names are made by a user who owns nothing and is in no group.
+    is_user: bool,
     history: Rc<History>,
 }
 
@@ -69,6 +72,32 @@ impl Daemon {
     fn teach_name(&self, key: Key, ino: Option<Ino>) {
         let until = self.client.trust_name(key.0, &key.1, ino);
         self.kernel.learn_name(key, ino, until);
+    }
+
+    /// Judges a change by the directories' modes, and has the shard make it only if those still hold.
+    async fn if_allowed<T>(
+        &self,
+        dirs: &[Ino],
+        change: impl AsyncFn() -> Outcome<T>,
+    ) -> Outcome<T> {
+        let mut is_first = true;
+        loop {
+            let mut premises = Vec::new();
+            for dir in dirs {
+                let attr = match self.client.cached_permissions(*dir).filter(|_| is_first) {
+                    Some(attr) => attr,
+                    None => self.client.stat(*dir).await?,
+                };
+                if u32::from(attr.mode) & libc::S_IWOTH == 0 {
+                    return Err(Errno::ACCES);
+                }
+                premises.push(Premise::of(&attr));
+            }
+            match self.client.provided(premises, change()).await {
+                Err(premise::OUTDATED) => is_first = false,
+                outcome => return outcome,
+            }
+        }
     }
 
     fn added(&self, key: Key, attr: &Attr) {
@@ -97,8 +126,18 @@ impl Mount {
             daemon: Rc::new(daemon.into()),
             calls: Gate::new(u32::MAX.into()),
             renaming: Gate::new(1),
+            is_user: false,
             history,
         }
+    }
+
+    pub fn as_user(&self) -> Self {
+        Self { is_user: true, ..self.clone() }
+    }
+
+    /// Those of these directories in which the caller needs the right to write.
+    fn guarded(&self, dirs: &[Ino]) -> Vec<Ino> {
+        dirs.iter().copied().filter(|_| self.is_user).collect()
     }
 
     fn daemon(&self) -> Daemon {
@@ -180,9 +219,11 @@ impl Mount {
 
     pub async fn make(&self, dir: Ino, name: &Name, kind: Kind, tag: u32) -> Outcome<Ino> {
         let _lock = self.kernel.lock(dir).await;
+        let dirs = self.guarded(&[dir]);
         let made =
             self.request("make", ((dir, name.clone()), kind), async move |daemon, (key, kind)| {
-                let attr = daemon.client.make(dir, &key.1, new_inode(kind, tag)).await?;
+                let make = async || daemon.client.make(dir, &key.1, new_inode(kind, tag)).await;
+                let attr = daemon.if_allowed(&dirs, make).await?;
                 daemon.added(key, &attr);
                 Ok(attr)
             });
@@ -216,8 +257,10 @@ impl Mount {
 
     pub async fn link(&self, ino: Ino, dir: Ino, name: &Name) -> Outcome<()> {
         let _lock = self.kernel.lock(dir).await;
-        self.request("link", (ino, (dir, name.clone())), async |daemon, (ino, key)| {
-            let attr = daemon.client.link(ino, key.0, &key.1).await?;
+        let dirs = self.guarded(&[dir]);
+        self.request("link", (ino, (dir, name.clone())), async move |daemon, (ino, key)| {
+            let link = async || daemon.client.link(ino, key.0, &key.1).await;
+            let attr = daemon.if_allowed(&dirs, link).await?;
             daemon.added(key, &attr);
             Ok(())
         })
@@ -226,11 +269,15 @@ impl Mount {
 
     pub async fn remove(&self, dir: Ino, name: &Name, directory: bool) -> Outcome<()> {
         let _lock = self.kernel.lock(dir).await;
+        let dirs = self.guarded(&[dir]);
         self.request(
             "remove",
             ((dir, name.clone()), directory),
-            async |daemon, (key, directory)| {
-                daemon.client.remove(key.0, &key.1, directory, None, Caller::default()).await?;
+            async move |daemon, (key, directory)| {
+                let remove = async || {
+                    daemon.client.remove(key.0, &key.1, directory, None, Caller::default()).await
+                };
+                daemon.if_allowed(&dirs, remove).await?;
                 daemon.kernel.drop_attr(key.0);
                 daemon.kernel.unlink(&key);
                 Ok(())
@@ -253,18 +300,14 @@ impl Mount {
         }
         locks.push(self.kernel.lock(from.0).await);
         let keys = ((from.0, from.1.clone()), (to.0, to.1.clone()), mode);
-        self.request("rename", keys, async |Daemon { client, kernel, .. }, (from, to, mode)| {
+        let dirs = self.guarded(&[from.0, to.0]);
+        self.request("rename", keys, async move |daemon, (from, to, mode)| {
+            let (Daemon { client, kernel, .. }, old, new) =
+                (&daemon, (from.0, &from.1), (to.0, &to.1));
             kernel.begin_rename(&from, &to);
-            let outcome = client
-                .rename(
-                    (from.0, &from.1),
-                    (to.0, &to.1),
-                    mode,
-                    Default::default(),
-                    Caller::default(),
-                )
-                .await
-                .map(|it| (it.moved, it.other));
+            let rename =
+                async || client.rename(old, new, mode, Default::default(), Caller::default()).await;
+            let outcome = daemon.if_allowed(&dirs, rename).await.map(|it| (it.moved, it.other));
             let moves = outcome.ok().map(|(moved, other)| {
                 let other = other.map(|other| other.ino);
                 [from.0, to.0, moved.ino]

@@ -40,6 +40,8 @@ pub enum Job {
     Frames,
     /// Changes of group and of extended attributes.
     Attributes,
+    /// As [`Job::Names`], by a user whom `chmod` keeps shutting out. No seed draws it by itself.
+    Rights,
 }
 
 pub trait Workload {
@@ -62,7 +64,9 @@ impl Job {
     pub async fn set_up(self, program: &mut Program) -> Result<Rc<dyn Workload>, Errno> {
         let dir = program.make(Ino::ROOT, &format!("{self:?}"), Kind::Dir).await?;
         Ok(match self {
-            Self::Names => Rc::new(names::Races::new(program, dir).await?),
+            Self::Names | Self::Rights => {
+                Rc::new(names::Races::new(program, dir, self == Self::Rights).await?)
+            }
             Self::Overwrites => Rc::new(files::Sharing::new(program, dir, false).await?),
             Self::Appends => Rc::new(files::Sharing::new(program, dir, true).await?),
             Self::Counters => Rc::new(counters::Counters::new(program, dir).await?),

@@ -1,6 +1,6 @@
 //! A namespace of directories and hard links, with the errors that POSIX allows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_wire::{
     Errno, Ino,
@@ -28,6 +28,8 @@ pub struct Names {
     entries: BTreeMap<Place, Ino>,
     /// Every directory that exists, and its parent. A root is its own.
     parents: BTreeMap<Ino, Ino>,
+    /// The directories whose mode lets no ordinary user change them. Only such users make changes then.
+    read_only: BTreeSet<Ino>,
 }
 
 #[derive(Clone, Debug)]
@@ -67,6 +69,11 @@ pub enum NameOp {
         mode: RenameMode,
         moved: Option<(Ino, Option<Ino>)>,
     },
+    /// By root.
+    Chmod {
+        dir: Ino,
+        is_writable: bool,
+    },
     /// The operation gave this error.
     Refused(Box<NameOp>, Errno),
 }
@@ -79,6 +86,7 @@ impl Names {
     pub fn new(roots: &[Ino]) -> Self {
         Self {
             entries: BTreeMap::new(),
+            read_only: BTreeSet::new(),
             parents: roots.iter().map(|root| (*root, *root)).collect(),
         }
     }
@@ -109,6 +117,18 @@ impl Names {
 
     /// Every error that the operation may give here. If there is one, a change must fail.
     fn errors(&self, op: &NameOp) -> Vec<Errno> {
+        let is_shut = |(dir, _): &Place| self.read_only.contains(dir);
+        let is_forbidden = match op {
+            NameOp::Make { at, .. } | NameOp::Link { at, .. } | NameOp::Remove { at, .. } => {
+                is_shut(at)
+            }
+            NameOp::Rename { from, to, .. } => is_shut(from) || is_shut(to),
+            _ => false,
+        };
+        self.roots_errors(op).into_iter().chain(is_forbidden.then_some(Errno::ACCES)).collect()
+    }
+
+    fn roots_errors(&self, op: &NameOp) -> Vec<Errno> {
         let gone = |is_gone: bool| GONE.into_iter().filter(move |_| is_gone);
         let adding = |at: Place| gone(!self.is_dir(at.0)).chain(self.get(at).map(|_| Errno::EXIST));
         match *op {
@@ -127,7 +147,7 @@ impl Names {
                     .chain(self.rename_errors(from, to, mode))
                     .collect()
             }
-            NameOp::Refused(..) => Vec::new(),
+            NameOp::Chmod { .. } | NameOp::Refused(..) => Vec::new(),
         }
     }
 
@@ -195,6 +215,8 @@ impl Names {
                 self.put(at, ino);
             }
             NameOp::Link { at, ino } => self.put(at, ino),
+            NameOp::Chmod { dir, is_writable: true } => _ = self.read_only.remove(&dir),
+            NameOp::Chmod { dir, .. } => _ = self.read_only.insert(dir),
             NameOp::Remove { at, .. } => self.remove(at),
             NameOp::Rename { from, to, mode, .. } => match (self.get(from), self.get(to)) {
                 (Some(moved), Some(other)) if moved == other => {}
@@ -218,7 +240,11 @@ impl Model for Names {
     type Op = NameOp;
 
     fn step(&self, op: &NameOp) -> Option<Self> {
-        let allowed = self.agrees(op) && (Self::only_observes(op) || self.errors(op).is_empty());
+        // Linux checks no rights for a rename between two names of one inode.
+        let is_no_op =
+            matches!(op, NameOp::Rename { from, to, .. } if self.get(*from) == self.get(*to));
+        let errors = || if is_no_op { self.roots_errors(op) } else { self.errors(op) };
+        let allowed = self.agrees(op) && (Self::only_observes(op) || errors().is_empty());
         allowed.then(|| {
             let mut next = self.clone();
             next.apply(op);

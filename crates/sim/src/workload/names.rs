@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use baton_wire::{
     Errno, Ino,
-    fs::{Entry, Kind, Name, RenameMode},
+    fs::{Entry, Kind, Name, RenameMode, SetAttr},
 };
 use futures::future::LocalBoxFuture;
 
@@ -22,6 +22,8 @@ pub const NAMES_MAX: u8 = 4;
 pub struct Races {
     roots: Vec<Ino>,
     names: u8,
+    /// The programs are an ordinary user's, and root keeps changing the modes of the roots.
+    has_users: bool,
     dirs: RefCell<Vec<Ino>>,
     files: RefCell<Vec<Ino>>,
     /// The places that have just been changed or found occupied.
@@ -48,7 +50,7 @@ fn touch<T: PartialEq>(pool: &RefCell<Vec<T>>, item: T) {
 }
 
 impl Races {
-    pub async fn new(program: &mut Program, dir: Ino) -> Result<Self, Errno> {
+    pub async fn new(program: &mut Program, dir: Ino, has_users: bool) -> Result<Self, Errno> {
         let mut roots = Vec::new();
         for root in 0..program.rng.within(1..4) {
             roots.push(program.make(dir, &format!("root-{root}"), Kind::Dir).await?);
@@ -57,6 +59,7 @@ impl Races {
         let (dirs, files, hot) = Default::default();
         Ok(Self {
             roots,
+            has_users,
             names: program.rng.within(2..u64::from(NAMES_MAX) + 1) as u8,
             dirs,
             files,
@@ -99,6 +102,10 @@ impl Races {
             (50..70, _) => {
                 NameOp::Rename { from: hot, to: any, mode: program.rng.pick(&modes), moved: None }
             }
+            (85.., _) if self.has_users && !program.only_watches => NameOp::Chmod {
+                dir: program.rng.pick(&self.roots),
+                is_writable: program.rng.chance(0.6),
+            },
             _ => NameOp::Lookup { at: hot, found: None },
         }
     }
@@ -112,6 +119,7 @@ impl Races {
 
     /// Makes the call, and writes its answer into `op`.
     async fn call(&self, Program { mount, .. }: &Program, op: &mut NameOp) -> Result<(), Errno> {
+        let mount = if self.has_users { &mount.as_user() } else { mount };
         match op {
             NameOp::Lookup { at, found } => *found = mount.lookup(at.0, &spell(at.1)).await?,
             NameOp::List { dir, found } => {
@@ -141,6 +149,10 @@ impl Races {
                     mount.rename((from.0, &spell(from.1)), (to.0, &spell(to.1)), *mode).await?;
                 *moved = Some((ino, other.map(|other| other.ino)));
                 touch(&self.hot, *to);
+            }
+            NameOp::Chmod { dir, is_writable } => {
+                let mode = Some(if *is_writable { 0o777 } else { 0o755 });
+                mount.set_attr(*dir, SetAttr { mode, ..SetAttr::default() }).await?
             }
             NameOp::Refused(..) => {}
         }

@@ -1,9 +1,22 @@
 //! One client's answers against small in-memory models, under generated operations.
 
-use baton_sim::{Cluster, Job, Mount, Plan, Trouble, name, run};
+use baton_sim::{Cluster, Job, Mount, Plan, Trouble, Tuning, name, run};
 use baton_wire::{Ino, NodeId};
 use baton_world::Rng;
 use bytes::Bytes;
+
+#[test]
+fn no_change_is_applied_that_a_chmod_has_forbidden() {
+    for (seed, trouble) in (0..24).zip([Trouble::Calm, Trouble::Chaos].into_iter().cycle()) {
+        let plan = Plan {
+            jobs: vec![(Job::Rights, 5)],
+            trouble,
+            tuning: Tuning::Shipped,
+            ..Plan::new(seed)
+        };
+        assert_eq!(run(&plan).violations, [], "seed {seed}");
+    }
+}
 
 /// With one program the history has one order, so the search just steps `model::names` through it.
 #[test]
