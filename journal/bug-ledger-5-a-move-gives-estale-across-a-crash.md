@@ -1,4 +1,4 @@
-# ledger-5: a directory's rename gives `ESTALE` across a crash (open)
+# ledger-5: a directory's rename gives `ESTALE` across a crash
 
 **Found by** an outside tester of clients' histories under faults (a model).
 
@@ -9,6 +9,6 @@ Kill and restart node 1's daemon three times, about 12 s apart. With no crash, a
 
 **Cause,** by reading. `may_predate_crash` has `fuse/src/ops.rs` give `ESTALE` to each rename whose thread had a request at the crash, relying on the kernel's one retry. A mover that `fuse/src/ops/turns.rs` has sent back has used that up.
 
-**Not fixed yet.** The fix to try: keep the threads that are on their last try in the ledger, and give those `EIO`.
+**Fix.** The ledger has the threads that have been sent back. After a crash the supervisor fails such a thread's request with `EIO`, if its stack shows a rename or an `rmdir`. That costs a slot in shared memory for each.
 
-**Test.** `restart`: `crashes::a_move_that_is_under_way_at_a_crash_succeeds_or_gives_eio`, which is expected to fail. It is a race, so it may pass.
+**Test.** `restart`: `crashes::a_move_that_is_under_way_at_a_crash_succeeds_or_gives_eio`, which failed before.

@@ -26,4 +26,7 @@ every walk of theirs would have to ask about every ancestor.
 `a_rename_does_not_wait_for_an_ancestors_move_that_cannot_be_followed` shows the second stall. The tests before and after it show what is left, and are expected to fail.
 
 **Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.
-A move into a covered directory [is now followed](bug-k8-dot-dot-is-the-old-parent.md#a-new-parent-that-another-mount-covers), so those tests pass. `a_rename_is_not_refused_for_a_former_ancestor_while_*` shows the 5 s running out, and is expected to fail.
+A move into a covered directory [is now followed](bug-k8-dot-dot-is-the-old-parent.md#a-new-parent-that-another-mount-covers), so those tests pass. `a_rename_is_not_refused_for_a_former_ancestor_while_*` shows the 5 s running out, and failed until the next fix.
+
+**After the 5 s,** a rename's lookup of a former ancestor now gets a spare id. The kernel then sees no loop, and the shard decides. The ancestor's own id has no name until the held move has been followed, so `getcwd` fails below it meanwhile.
+To wait on would hang the rename for as long as a stranger keeps a lock.

@@ -23,3 +23,6 @@ but the kernel may look one name up several times. Both names could be given spa
 The first and the last in `calls/renames.rs` show what is left, and are expected to fail.
 
 **Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.
+
+**Directories that trade places** are now told apart by order. A rename looks up its source first, so the first name of that spelling is the source, even in the target's old place. It costs one more look at the stack.
+`a_second_try_takes_its_names_along_to_other_directories` in `dentry/retries.rs` has that case.

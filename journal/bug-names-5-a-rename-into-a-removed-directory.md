@@ -1,4 +1,4 @@
-# names-5: a rename into a removed directory gives `ESTALE` every time (open)
+# names-5: a rename into a removed directory gives `ESTALE` every time
 
 **Found by** an outside tester of names (a model).
 
@@ -8,6 +8,7 @@
 
 **Cause.** `keep_workplaces` (`fuse/src/ops/workplaces.rs`) turns every `ENOENT` into `ESTALE`, also on the last try, and when the source has not moved.
 
-**Not fixed yet.** The fix to try: fail the lookup of the target in a removed directory with an error, so that no `RENAME` is sent.
+**Fix.** The second try gets `ENOENT` from the `GETATTR` by which it checks its rights in the removed directory. The kernel drops no name for that. It costs a look at the caller's stack, in that case alone.
+To fail the target's lookup would not do: the kernel takes `ENOENT` there for a free name, and goes on.
 
-**Test.** `calls`: `renames::moving_a_working_directory_into_one_that_another_node_has_removed_gives_enoent`, which is expected to fail.
+**Test.** `calls`: `renames::moving_a_working_directory_into_one_that_another_node_has_removed_gives_enoent`, which failed before.

@@ -38,6 +38,13 @@ impl Caches {
         });
     }
 
+    pub fn enter_refusal(&self, thread: u32, is_sent_back: bool) {
+        self.watch.borrow_mut().with_ledger(|ledger, pages| match is_sent_back {
+            true => ledger.put(pages, Entry::SentBack { thread }),
+            false => ledger.erase(pages, Entry::SentBack { thread }),
+        });
+    }
+
     pub(crate) fn enter_homes(&self) {
         let mut nodes = self.nodes.borrow_mut();
         while let Some(ino) = nodes.moved.pop() {

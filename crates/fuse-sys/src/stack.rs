@@ -303,6 +303,10 @@ pub fn is_renaming(thread: Subject) -> Seen<bool> {
     Ok(Stack(thread.read("stack")?).is_in_rename())
 }
 
+pub fn is_changing_name(thread: Subject) -> Seen<bool> {
+    thread.read("stack").map(|it| ["rename", "rmdir"].iter().any(|call| it.contains(call)))
+}
+
 pub fn is_setting_attributes(thread: Subject) -> Seen<bool> {
     match thread.read("stack")? {
         stack if stack.contains(" fuse_do_setattr+") => Ok(true),

@@ -37,7 +37,12 @@ pub fn salvage(
     now: Time,
 ) -> io::Result<Option<Handover>> {
     let Some((features, door)) = pages.heading() else { return Ok(None) };
-    let queue = queue::take_over(device, daemon)?;
+    let mut queue = queue::take_over(device, daemon)?;
+    for entry in pages.entries() {
+        if let Entry::SentBack { thread } = entry {
+            queue.fail_last_try(device, thread);
+        }
+    }
     let requests = Vec::from(queue.kept);
     // No release would ever come for such a handle.
     let is_unborn = |entry: &Entry| matches!(entry, Entry::Handle { opened_by, .. } if queue.unanswered.contains(opened_by));

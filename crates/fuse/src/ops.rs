@@ -50,7 +50,7 @@ use baton_client::{Client, Handle};
 use baton_fuse_coherence::{Caches, DOOR, OpenFile, TIDY_EVERY};
 use baton_fuse_proto::request::{Node, Op, Request, UNKNOWN_THREAD};
 use baton_fuse_sys::pool::Pool;
-use baton_host::{Host, Map, Task};
+use baton_host::{Host, Map, Set, Task};
 use baton_wire::{Errno, Ino, activity::Activity};
 pub use gate::Gatekeeper;
 pub use holders::Holders;
@@ -91,6 +91,8 @@ pub struct Filesystem {
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
+    /// The directories in which a rename has gone on before the move of an ancestor was followed.
+    strays: RefCell<Set<Node>>,
     open_paths: open_paths::OpenPaths,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
@@ -129,6 +131,7 @@ impl Filesystem {
         Rc::new(Self {
             barriers: Barriers::new(client.clone(), caches.clone()),
             long_appends: long_appends::LongAppends::new(&caches),
+            refusals: create::Refusals::new(caches.clone()),
             client,
             caches,
             activity,
@@ -147,7 +150,7 @@ impl Filesystem {
             movers: Rc::default(),
             turns: turns::Turns::default(),
             open_paths: open_paths::OpenPaths::default(),
-            refusals: create::Refusals::default(),
+            strays: RefCell::default(),
             orphans: orphans::Orphans::default(),
             cached_writes: cached_writes::CachedWrites::default(),
             flusher: flusher::Flusher::default(),
@@ -227,6 +230,7 @@ impl Filesystem {
                 filesystem.tend_witness().await;
                 filesystem.forget_held_pages();
                 filesystem.forget_closed_paths();
+                filesystem.forget_followed_strays();
                 filesystem.refusals.sweep(caches.host.now());
                 filesystem.turns.retain(|thread| filesystem.refusals.may_be_last_try(thread));
                 caches.prune(filesystem.client.files_max());

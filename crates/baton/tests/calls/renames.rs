@@ -12,7 +12,10 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::{
     Cluster,
-    common::jam::{Listing, path_of},
+    common::{
+        jam::{Listing, path_of},
+        within,
+    },
 };
 
 /// Node 1 has `wip/seq/shot` open, and node 2 moves `seq` into a directory that is covered on node 1.
@@ -51,19 +54,23 @@ fn a_rename_is_not_refused_for_an_ancestor_before_a_move_into_a_covered_director
     });
 }
 
-/// An open bug: after 5 s the rename goes on, in the kernel's old tree.
+/// After 5 s the rename goes on, in the kernel's old tree.
 #[test]
 fn a_rename_is_not_refused_for_a_former_ancestor_while_the_new_parent_is_locked() {
     let cluster = Cluster::up();
     let [here, there] = [1, 2].map(|node| cluster.mount(node));
     cluster.sh("mkdir -p mnt/1/wip/seq/shot mnt/1/final");
     let shot = fs::File::open(here.join("wip/seq/shot")).unwrap();
-    let _jam = Listing::with_queue(&here.join("final"));
+    let jam = Listing::with_queue(&here.join("final"));
     fs::rename(there.join("wip/seq"), there.join("final/seq")).unwrap();
     rustix::fs::renameat(CWD, here.join("wip"), &shot, "wip").unwrap();
+    drop(jam);
+    within(Duration::from_secs(20), || {
+        (path_of(&shot) == here.join("final/seq/shot")).then_some(())
+    });
+    assert!(here.join("final/seq/shot/wip").is_dir() && !here.join("wip").exists());
 }
 
-/// An open bug: the second try's source is taken for the first try's target.
 #[test]
 fn a_second_try_goes_ahead_though_its_two_directories_have_traded_places() {
     let cluster = Cluster::up();
@@ -97,7 +104,6 @@ fn a_second_try_goes_ahead_though_its_two_directories_have_traded_places() {
     });
 }
 
-/// An open bug: `ENOENT` is taken for a lost race, however often the call is tried.
 #[test]
 fn moving_a_working_directory_into_one_that_another_node_has_removed_gives_enoent() {
     Cluster::up().sh(r#"python3 -c 'import os, time, unittest

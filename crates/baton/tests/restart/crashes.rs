@@ -191,7 +191,6 @@ for n in range(16):
     ));
 }
 
-/// An open bug: a mover that was sent back for its turn has used up the kernel's one retry.
 #[test]
 fn a_move_that_is_under_way_at_a_crash_succeeds_or_gives_eio() {
     let farm = Farm::up();

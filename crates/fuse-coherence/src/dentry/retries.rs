@@ -24,6 +24,8 @@ use crate::{Caches, node_id::nodes::hash};
 const MEMORY: Duration = Duration::from_secs(60);
 /// A name takes up to two lookups, and a rename may have the same one twice.
 const STAND_INS_MAX: u8 = 4;
+/// The hash of no name.
+const NOWHERE: u64 = 0;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Retries(Map<u32, Retry>);
@@ -70,24 +72,28 @@ impl Retries {
         self.0.insert(thread, Retry { names, doomed, spellings, lost_at: now, ..Retry::default() });
     }
 
-    /// The name that the thread is yet to look up again, if this may be it in another directory.
-    /// A rename looks up its source first.
-    fn elsewhere(&self, thread: u32, place: (Node, &Name)) -> Option<u64> {
+    /// Which of its names the thread is yet to look up again, if this may be that one in another directory.
+    /// A rename looks up its source first, even if that is now where the target was.
+    fn elsewhere(&self, thread: u32, place: (Node, &Name)) -> Option<usize> {
         let retry = self.0.get(&thread)?;
-        if retry.names.iter().any(|(name, _)| *name == hash(place)) {
-            return None;
-        }
-        let mut names = retry.names.iter().zip(&retry.spellings);
-        let found = names.find(|((_, seen), spelling)| !seen && **spelling == place.1.cookie());
-        found.map(|((name, _), _)| *name)
+        let names = retry.names.iter().take_while(|(name, _)| *name != hash(place));
+        names
+            .zip(&retry.spellings)
+            .position(|((_, seen), spelling)| !seen && *spelling == place.1.cookie())
     }
 
     fn relocate(&mut self, thread: u32, place: (Node, &Name)) {
-        let (old, Some(retry)) = (self.elsewhere(thread, place), self.0.get_mut(&thread)) else {
+        let (Some(side), Some(retry)) = (self.elsewhere(thread, place), self.0.get_mut(&thread))
+        else {
             return;
         };
-        let marks = retry.names.iter_mut().chain(&mut retry.doomed);
-        marks.filter(|(name, _)| Some(*name) == old).for_each(|mark| *mark = (hash(place), false));
+        retry.names[side] = (hash(place), false);
+        if side + 1 == retry.names.len() {
+            retry.doomed = retry.doomed.map(|_| retry.names[side]);
+        } else if let Some(doomed) = retry.doomed.as_mut().filter(|it| it.0 == hash(place)) {
+            // The source lives on, and must keep its id.
+            *doomed = (NOWHERE, false);
+        }
     }
 
     /// Whether a second try relies on this name getting no lifetime.
@@ -113,7 +119,13 @@ impl Retries {
     pub fn looked_up(&mut self, thread: u32, place: (Node, &Name), is_dir: bool) -> bool {
         let Some(retry) = self.0.get_mut(&thread) else { return false };
         let place = hash(place);
-        retry.names.iter_mut().filter(|(name, _)| *name == place).for_each(|name| name.1 = true);
+        // The target of a source that has taken its place is yet to be found.
+        retry
+            .names
+            .iter_mut()
+            .find(|(name, _)| *name == place)
+            .into_iter()
+            .for_each(|it| it.1 = true);
         let Some((_, is_safe)) = retry.doomed.as_mut().filter(|(name, _)| *name == place) else {
             return false;
         };
@@ -207,7 +219,9 @@ mod tests {
     #[test]
     fn a_second_try_takes_its_names_along_to_other_directories() {
         let name = Name::new(b"d").unwrap();
-        for [from, to] in [[1, 4], [3, 2], [3, 4]].map(|dirs| dirs.map(|it| (Node(it), &name))) {
+        for [from, to] in
+            [[1, 4], [3, 2], [3, 4], [2, 1], [2, 3]].map(|dirs| dirs.map(|it| (Node(it), &name)))
+        {
             let mut retries = Retries::default();
             retries.expect(1, &[(Node(1), &name), (Node(2), &name)], true, Time(0));
             let stand_ins = [from, from, to, to].map(|place| {

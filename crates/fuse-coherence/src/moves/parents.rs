@@ -85,6 +85,10 @@ impl Caches {
         self.nodes.borrow().parent_of(dir)
     }
 
+    pub fn last_parent_of(&self, dir: Node) -> Option<Node> {
+        self.nodes.borrow().last_parent_of(dir)
+    }
+
     pub fn renaming(&self, places: [(Node, &Name); 2]) -> Renaming<'_> {
         if places[0].0 != places[1].0 {
             for hushed in self.moves.borrow_mut().values_mut().filter_map(|it| it.hushed.as_mut()) {

@@ -91,6 +91,16 @@ impl Caches {
         node
     }
 
+    /// A spare id for this lookup of a directory, whose own id loses the name and is to get it back. It counts the reference.
+    pub fn stand_in(&self, request: &Request, name: &Name, dir: &Attr) -> Node {
+        let node = self.nodes.borrow_mut().issue(dir.ino);
+        self.nodes.borrow_mut().give(request.pid, (request.node, name), node, self.host.now());
+        self.nodes.borrow_mut().lodge(node, request.node);
+        self.looked_up(node, dir);
+        self.endanger(dir.ino);
+        node
+    }
+
     pub fn looked_up(&self, node: Node, attr: &Attr) {
         self.nodes.borrow_mut().looked_up(node);
         let mut inodes = self.inodes.borrow_mut();

@@ -14,7 +14,7 @@ use baton_fuse_proto::{
     abi::{RESENT, flag},
     request::{self, Op, Request},
 };
-use baton_fuse_sys::{caller, connection::BUFFER_LEN, device::Device};
+use baton_fuse_sys::{caller, connection::BUFFER_LEN, device::Device, look, stack};
 use baton_wire::Errno;
 use bytes::Bytes;
 use rustix::{
@@ -70,7 +70,7 @@ pub fn take_over(device: &Device, daemon: Option<(u32, &OwnedFd)>) -> io::Result
             return Err(io::Error::other("the dead daemon is stuck in the kernel"));
         }
         if began.elapsed() > STUCK_AFTER {
-            queue.fail_oldest(device);
+            queue.fail_oldest(device, |_| true);
         }
     }
 }
@@ -87,10 +87,17 @@ fn read(device: &Device, buffer: &mut [u8]) -> io::Result<Option<Bytes>> {
 }
 
 impl Queue {
-    fn fail_oldest(&mut self, device: &Device) {
+    /// The successor sends a rename or a removal back whose lookups it has not seen. This thread has no try left for that.
+    pub fn fail_last_try(&mut self, device: &Device, thread: u32) {
+        if look::at_blocking(thread, stack::is_changing_name) == Ok(true) {
+            self.fail_oldest(device, |request| request.pid == thread);
+        }
+    }
+
+    fn fail_oldest(&mut self, device: &Device, such: impl Fn(&Request) -> bool) {
         let oldest = self.kept.iter().enumerate().find_map(|(at, message)| {
             let (request, op) = request::decode(message)?;
-            can_fail(&op).then_some((at, request, op))
+            (can_fail(&op) && such(&request)).then_some((at, request, op))
         });
         if let Some((at, request, op)) = oldest {
             self.kept.remove(at);

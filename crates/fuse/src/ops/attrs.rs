@@ -116,6 +116,7 @@ impl Filesystem {
             if self.doubts_ancestors(request.node) {
                 Box::pin(self.follow_ancestors(request)).await;
             }
+            self.refuse_move_into_removed(request, &attr).await?;
             self.keep_out_of_spares(request, false).await?;
             self.await_turn(request).await;
             self.heed_notices(request).await;

@@ -1,8 +1,8 @@
 //! `open` with `O_CREAT` of a name that the kernel found absent, and another node may have taken.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use baton_fuse_coherence::OpenFlags;
+use baton_fuse_coherence::{Caches, OpenFlags};
 use baton_fuse_proto::{
     abi,
     request::{Request, UNKNOWN_THREAD},
@@ -29,35 +29,48 @@ const WRITER_LIMIT: Duration = Duration::from_secs(1);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
 /// The threads that have lately been given `ESTALE`, when, and for which inode. The kernel may not hide another from them.
-#[derive(Default)]
-pub(super) struct Refusals(RefCell<Map<u32, (Time, Ino)>>);
+pub(super) struct Refusals {
+    threads: RefCell<Map<u32, (Time, Ino)>>,
+    caches: Rc<Caches>,
+}
 
 impl Refusals {
+    pub fn new(caches: Rc<Caches>) -> Self {
+        Self { threads: RefCell::default(), caches }
+    }
+
     pub fn note(&self, request: &Request, now: Time) {
-        self.0.borrow_mut().insert(request.pid, (now, request.ino));
+        self.threads.borrow_mut().insert(request.pid, (now, request.ino));
+        self.caches.enter_refusal(request.pid, true);
     }
 
     pub fn has_refused(&self, request: &Request) -> bool {
-        self.0.borrow().get(&request.pid).is_some_and(|(_, ino)| *ino == request.ino)
+        self.threads.borrow().get(&request.pid).is_some_and(|(_, ino)| *ino == request.ino)
     }
 
     /// If so, that try's walk must ask for the inode's attributes.
     pub fn expects_second_try_at(&self, ino: Ino) -> bool {
-        self.0.borrow().values().any(|(_, refused)| *refused == ino)
+        self.threads.borrow().values().any(|(_, refused)| *refused == ino)
     }
 
     /// The thread's call is over, so its next one has both tries.
     pub fn end_call(&self, thread: u32) {
-        self.0.borrow_mut().remove(&thread);
+        if self.threads.borrow_mut().remove(&thread).is_some() {
+            self.caches.enter_refusal(thread, false);
+        }
     }
 
     pub fn sweep(&self, now: Time) {
-        self.0.borrow_mut().retain(|_, (at, _)| now - *at < REFUSAL_MEMORY);
+        for (thread, _) in
+            self.threads.borrow_mut().extract_if(|_, (at, _)| now - *at >= REFUSAL_MEMORY)
+        {
+            self.caches.enter_refusal(thread, false);
+        }
     }
 
     /// A hidden caller's second try could be given a spare id, and refused for that.
     pub fn may_be_last_try(&self, thread: u32) -> bool {
-        thread == UNKNOWN_THREAD || self.0.borrow().contains_key(&thread)
+        thread == UNKNOWN_THREAD || self.threads.borrow().contains_key(&thread)
     }
 }
 

@@ -106,6 +106,14 @@ impl Filesystem {
         if let Some(found) = &found {
             self.prepare_last_try(request, found).await;
         }
+        if let Some(dir) =
+            found.filter(|it| it.kind == Kind::Dir && !self.strays.borrow().is_empty())
+            && Box::pin(self.is_false_ancestor(request, dir.ino)).await?
+        {
+            let dir = self.tellable(dir, since, Need::Reply).await?;
+            self.answer_with_id(request, self.caches.stand_in(request, name, &dir), &dir)?;
+            return Ok(Some(dir.ino));
+        }
         let former = match self.former_meaning(request, name, found.map(|it| it.ino)).await {
             None => self.keep_workplace(request, name, found).await?,
             former => former,

@@ -72,7 +72,7 @@ impl Filesystem {
     /// The kernel refuses by itself to move a directory below itself, or over one of its ancestors. It goes
     /// by its own tree, also above the directory where the walk began. So a rename has that put right.
     ///
-    /// Few renames need it, so none fails for it. One that does need it then fails without effect.
+    /// If that takes long, the rename goes on, and is given spare ids for the ancestors that may be false.
     pub(super) async fn follow_ancestors(&self, request: &Request) {
         let stack = Stack::of_caller(self.host(), request.pid).await;
         if !stack.is_some_and(|it| it.is_in_rename() && it.walks_without_locks()) {
@@ -87,7 +87,42 @@ impl Filesystem {
         };
         if self.host().timeout(MOVE_LIMIT, follow).await.is_err() {
             tracing::warn!(ino = %request.ino, "a rename goes on before an ancestor's move is followed");
+            self.strays.borrow_mut().insert(request.node);
+            self.expire_ancestors(request.node);
         }
+    }
+
+    /// Whether this is such a rename's lookup of a former ancestor, which the kernel must not know again.
+    pub(super) async fn is_false_ancestor(&self, request: &Request, found: Ino) -> Result<bool> {
+        let is_above =
+            |dir: &Node| self.ancestors(*dir).any(|it| it == self.caches.own_node(found));
+        let Some(dir) = self.strays.borrow().iter().copied().find(is_above) else {
+            return Ok(false);
+        };
+        if !self
+            .stack_of(request)
+            .await
+            .is_some_and(|it| it.is_in_rename() && it.looks_up_name_to_change())
+        {
+            return Ok(false);
+        }
+        let steps = self.steps_to(self.caches.ino_of(dir)).await?;
+        Ok(steps.is_some_and(|steps| steps.iter().all(|(it, _)| it.ino != found)))
+    }
+
+    /// To open a directory by its id ends its name's lifetime, with no lock.
+    fn expire_ancestors(&self, dir: Node) {
+        self.ancestors(dir).for_each(|it| drop(self.caches.door.open_inode(it)));
+    }
+
+    /// The directories under which the kernel last had this one.
+    fn ancestors(&self, dir: Node) -> impl Iterator<Item = Node> {
+        successors(Some(dir), |it| self.caches.last_parent_of(*it)).skip(1).take(DEPTH_MAX)
+    }
+
+    pub(super) fn forget_followed_strays(&self) {
+        let is_followed = |dir| self.caches.following(self.caches.ino_of(dir)).is_some();
+        self.strays.borrow_mut().retain(|dir| self.ancestors(*dir).any(is_followed));
     }
 
     /// True if nothing is left to do. Each attempt starts from the caller's directory: the kernel

@@ -70,6 +70,12 @@ impl Turns {
         names.is_some_and(|[from, to]| from != to && (from.0, &from.1) == (request.ino, name))
     }
 
+    pub fn is_target_parent(&self, request: &Request) -> bool {
+        let turns = self.0.borrow();
+        let names = turns.get(&request.pid).and_then(|it| it.names.as_ref());
+        names.is_some_and(|[_, (parent, _)]| *parent == request.ino)
+    }
+
     fn has_claim(&self, thread: u32, rank: u64) -> bool {
         self.0.borrow().get(&thread).and_then(|it| it.claim.as_ref()).is_some_and(|it| it.1 == rank)
     }

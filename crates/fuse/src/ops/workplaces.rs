@@ -6,6 +6,7 @@
 //! before the move, if a notice vouches for that, or told to try again.
 
 use baton_fuse_proto::request::{Node, Request};
+use baton_fuse_sys::stack::Stack;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name},
@@ -108,6 +109,19 @@ impl Filesystem {
             self.caches.await_landing(request.pid);
         }
         outcome
+    }
+
+    /// A second try at a rename into a removed directory is refused when it checks its rights there. After `ENOENT` for the change
+    /// itself, the kernel would drop the source's name.
+    pub(super) async fn refuse_move_into_removed(&self, request: &Request, dir: &Attr) -> Result {
+        let is_move = |it: Stack| it.is_in_rename() && it.checks_end_of_path();
+        match dir.nlink == 0
+            && self.turns.is_target_parent(request)
+            && self.stack_of(request).await.is_some_and(is_move)
+        {
+            true => Err(Errno::NOENT),
+            false => Ok(()),
+        }
     }
 
     /// Has a `chdir` wait while its directory may lack a name. True if it has waited, and must look again.
