@@ -10,4 +10,8 @@
 
 **Cost.** One sync for each reload.
 
-**What remains.** A disk may begin to hang just after the probe. And `systemctl restart` cannot be refused, so on a hung disk it still ends the mount.
+**A restart** cannot be refused, and ended the mount too: a thread of the old process kept the data directory's lock and the port. Now a daemon that leaves makes its port a placeholder.
+If it is still there after 2 s, the next one binds beside it, takes the mount over, and does without the disk (`node/tenancy.rs`). The test is `disks::a_mount_outlasts_a_restart_on_a_hung_disk`.
+
+**What remains.** A disk may begin to hang just after a reload's probe. The test freezes a file system, which stops only writes: if reads hang too, and the directory is not cached, so does the start.
+A node that has started beside a stuck one does not hear `baton reload` until its next restart.

@@ -8,29 +8,25 @@ mod roles;
 pub mod seal;
 pub mod signals;
 pub mod successor;
+mod tenancy;
 mod unit;
 mod web;
 
-use std::{
-    io,
-    net::TcpListener,
-    path::PathBuf,
-    process::ExitCode,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io, path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result};
 use baton_fuse::Restrictions;
-use baton_host::{ClusterLevel, Disk};
-use baton_os::{Credentials, DataDir, Listener, Machine, NoDisk, Rights};
+use baton_host::ClusterLevel;
+use baton_os::{Listener, Machine, Rights};
 use baton_rpc::Rpc;
 use baton_wire::{Level, Role};
 use futures::{FutureExt, channel::mpsc, future::select_all};
 use tokio::sync::watch;
 
-use self::ending::Node;
+use self::{
+    ending::Node,
+    tenancy::{Tenancy, occupy},
+};
 use crate::{
     admin::Admin,
     config::{self, Config},
@@ -39,11 +35,6 @@ use crate::{
 
 /// What the log says when the storage roles have had to stop. The runbook quotes it.
 pub const STOPPED_STORING: &str = "this node has stopped storing data";
-/// How long the node's last process may take to exit.
-const EXIT_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a supervisor that is alive may take to set a killed daemon's threads free.
-const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(2);
-const EXIT_POLL: Duration = Duration::from_millis(10);
 
 const SIGNALS: &str = "\
 Signals:
@@ -126,10 +117,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let config = args.settings.apply_to(&text)?;
     let credentials = config.load_credentials()?;
     if let Some(account) = &args.could_succeed {
-        match DataDir::vet(&config.data_dir) {
-            Err(error) if can_do_without_disk(&config, &error) => {}
-            vetted => vetted.with_context(|| cannot_use(&config))?,
-        }
+        tenancy::vet(&config)?;
         return successor::vet_self(&config, &credentials, account);
     }
     logging::start_for_daemon();
@@ -230,102 +218,6 @@ pub fn hold_barriers() -> Result<ExitCode> {
 /// What a cluster's disks name it by. Its authority is made at its founding, and never replaced.
 pub fn cluster_name(authority: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(authority.split_whitespace().collect::<String>().as_bytes())
-}
-
-struct Tenancy {
-    cluster: u64,
-    /// Why the data directory cannot be used. The machine then has no disk, so that not even
-    /// the mount's cache touches it.
-    refusal: Option<baton_council::Error>,
-    /// The storage roles will shut release 0.1.0 out of the disk.
-    is_upgrade: bool,
-}
-
-/// Takes the data directory and the port, from a stand-in if need be.
-fn occupy(
-    config: &Config,
-    credentials: &Credentials,
-    is_stand_in: bool,
-    placeholder: Option<TcpListener>,
-) -> Result<(Machine, Listener, Tenancy)> {
-    let had_port = is_stand_in
-        || placeholder
-            .as_ref()
-            .is_some_and(|it| it.local_addr().is_ok_and(|at| at == config.listen));
-    let attempt = || {
-        let (disk, tenancy) = take_disk(config, credentials)?;
-        if tenancy.refusal.is_some() && !is_stand_in {
-            // Neither of us has the directory's lock, which would show that one is running.
-            control::displace_stand_in(credentials);
-        }
-        let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
-        let machine = Machine::new(credentials, source, disk)?;
-        let listener = match had_port {
-            true => {
-                port::bind_beside_placeholder(config.listen).and_then(|it| machine.listen_on(it))
-            }
-            false => machine.listen(config.listen),
-        };
-        let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
-        Ok((machine, listener, tenancy))
-    };
-    let mut outcome = attempt();
-    if outcome.is_err() && !is_stand_in {
-        match control::remains(credentials) {
-            Some(_) => clear_remains(config, credentials)?,
-            None => control::displace_stand_in(credentials),
-        }
-        let deadline = Instant::now() + EXIT_PATIENCE;
-        while outcome.is_err() && Instant::now() < deadline {
-            thread::sleep(EXIT_POLL);
-            outcome = attempt();
-        }
-    }
-    outcome
-}
-
-/// A mount needs no disk, so it does without one that has failed or is not this node's.
-fn take_disk(config: &Config, credentials: &Credentials) -> Result<(Arc<dyn Disk>, Tenancy)> {
-    let (identity, cluster) = (credentials.identity()?, cluster_name(&credentials.authority));
-    let disk = match DataDir::lock(&config.data_dir) {
-        Err(error) if can_do_without_disk(config, &error) => {
-            let refusal = Some(baton_council::Error::Disk(error.to_string()));
-            return Ok((Arc::new(NoDisk), Tenancy { cluster, refusal, is_upgrade: false }));
-        }
-        disk => disk.with_context(|| cannot_use(config))?,
-    };
-    let refusal = baton_council::check_owner(&disk, cluster, identity.node).err();
-    let is_upgrade = identity.rights == Rights::Storage
-        && baton_council::check_format(&disk)
-            .with_context(|| format!("cannot use {}", config.data_dir.display()))?
-            < Level::FIRST;
-    let disk: Arc<dyn Disk> = if refusal.is_some() { Arc::new(NoDisk) } else { Arc::new(disk) };
-    Ok((disk, Tenancy { cluster, refusal, is_upgrade }))
-}
-
-/// These are what ext4 and XFS give for a failed device, damaged metadata and a bad checksum.
-fn can_do_without_disk(config: &Config, error: &io::Error) -> bool {
-    config.mount.is_some()
-        && matches!(error.raw_os_error(), Some(libc::EIO | libc::EUCLEAN | libc::EBADMSG))
-}
-
-fn cannot_use(config: &Config) -> String {
-    format!("cannot use the data directory {}", config.data_dir.display())
-}
-
-/// A killed daemon's thread cannot exit while it waits for its own mount, and until then the daemon
-/// keeps the data directory and the port. Its supervisor sees to that, unless it was killed too.
-fn clear_remains(config: &Config, credentials: &Credentials) -> Result<()> {
-    let deadline = Instant::now() + SUPERVISOR_PATIENCE;
-    while let Some(pid) = control::remains(credentials) {
-        if Instant::now() > deadline {
-            tracing::warn!("ending the mount of a daemon that was killed while it waited for it");
-            baton_fuse::abort_remains(pid);
-            return Ok(config.mount.as_deref().map_or(Ok(()), baton_fuse::abort)?);
-        }
-        thread::sleep(EXIT_POLL);
-    }
-    Ok(())
 }
 
 async fn serve(

@@ -47,4 +47,4 @@ pub use handover::format as handover_format;
 pub use life::{Options, Order, serve, vet_mount};
 pub use ops::{WARMING, WARMING_LASTS, stores_xattr};
 pub use snapshots::SnapshotMount;
-pub use supervisor::supervise;
+pub use supervisor::{is_kept, supervise};

@@ -43,7 +43,7 @@ use baton_fuse_sys::{device::Device, mount};
 use baton_host::Time;
 use baton_wire::{Ino, fs::Kind, timing::WINDOW};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
-pub use succession::{Inheritance, inherit, vet_inheritance};
+pub use succession::{Inheritance, inherit, is_kept, vet_inheritance};
 
 use self::{alarm::Alarm, purger::Purger, succession::Keeper, warden::Warden};
 use crate::{crash, dead_mounts::Estate};

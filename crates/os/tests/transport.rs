@@ -237,7 +237,7 @@ fn one_peer_cannot_keep_many_connections_open() {
         })
     };
     let _callers: Vec<_> = (0..12).map(connect).collect();
-    (0..4).for_each(|_| breaks.recv_timeout(PATIENT).map(drop).unwrap());
+    (0..10).for_each(|_| breaks.recv_timeout(PATIENT).map(drop).unwrap());
 }
 
 #[test]

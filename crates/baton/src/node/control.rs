@@ -99,6 +99,10 @@ pub fn displace_stand_in(credentials: &Credentials) {
     let _ = ask(owner(credentials), geteuid().as_raw(), &Request::GiveWay);
 }
 
+pub fn is_listening(credentials: &Credentials) -> bool {
+    connect(owner(credentials), geteuid().as_raw()).is_ok()
+}
+
 /// The process that holds the node's socket, if it has been killed.
 pub fn remains(credentials: &Credentials) -> Option<u32> {
     let node = connect(owner(credentials), geteuid().as_raw()).ok()?;

@@ -31,7 +31,7 @@ use tokio::sync::watch;
 
 use super::{
     control::{self, Answerer, Request},
-    signals,
+    port, signals,
     successor::{self, Consent},
     unit,
 };
@@ -161,7 +161,9 @@ impl Node {
     }
 
     async fn leave(&self) -> Result<()> {
-        self.hand_over().await.context("files that are open on this machine will fail")
+        self.hand_over().await.context("files that are open on this machine will fail")?;
+        // A thread that is stuck in the disk would keep the port from the next daemon.
+        Ok(port::make_placeholder(&self.port)?)
     }
 
     /// Returns only if the node goes on as it was.

@@ -25,11 +25,15 @@ const VARIABLE: &str = "BATON_PORT";
 pub fn bequeath(socket: &TcpListener, successor: &mut Command) -> io::Result<()> {
     let number = socket.as_raw_fd();
     successor.env(VARIABLE, format!("{number} {}", describe(number)?));
+    make_placeholder(socket)?;
+    Ok(fcntl_setfd(socket, FdFlags::empty())?)
+}
+
+pub fn make_placeholder(socket: &TcpListener) -> io::Result<()> {
     // `SO_REUSEADDR` would let anyone bind once it has stopped listening, so that goes first.
     set_socket_reuseport(socket, true)?;
     set_socket_reuseaddr(socket, false)?;
-    shutdown(socket, Shutdown::Read)?;
-    Ok(fcntl_setfd(socket, FdFlags::empty())?)
+    Ok(shutdown(socket, Shutdown::Read)?)
 }
 
 /// Gives the placeholder, if there is one. Call it once, before any child is started.

@@ -68,6 +68,24 @@ impl Drop for Freezable {
 }
 
 #[test]
+fn a_mount_outlasts_a_restart_on_a_hung_disk() {
+    let cluster = Cluster::up();
+    let _disk = Freezable::for_node_1(&cluster);
+    cluster.sh("fsfreeze --freeze data/1");
+    await_status(&cluster, |status| status["safety"] == "degraded");
+    cluster.sh("mkfifo lines; cat lines >mnt/1/frame & exec 7>lines; echo first >&7
+        old=$(<pid/node-1.pid); kill -USR2 $old
+        timeout 30 sh -c \"until grep -q 'State:.Z' /proc/$old/status; do sleep 0.05; done\"
+        (baton node -c conf/1/node.toml 7>&- >>log/1.log 2>&1 & echo $! >next)
+        echo last >&7; exec 7>&-; wait $!; [ $(wc -l <mnt/0/frame) = 2 ]");
+    assert_works(&cluster, 1, 0, "after");
+    cluster.sh("fsfreeze --unfreeze data/1; kill $(<next)
+        while grep -qs 'State:.[^Z]' /proc/$(<next)/task/*/status; do sleep 0.01; done
+        baton dev restart . 1");
+    await_safe(&cluster);
+}
+
+#[test]
 fn a_hung_disk_shows_in_the_status_and_its_node_refuses_a_reload() {
     let cluster = Cluster::up();
     let _disk = Freezable::for_node_1(&cluster);

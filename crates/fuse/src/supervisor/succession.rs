@@ -171,7 +171,7 @@ fn start_executor(how: &Supervisor, mountpoint: &Path, deposited: &Kept) -> Opti
 }
 
 fn take_over(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<Inheritance>> {
-    let Some((mut keeper, fd, pid, handover)) = hear_offer(how, mountpoint)? else {
+    let Some((mut keeper, fd, pid, handover)) = hear_offer(how.owner, mountpoint)? else {
         return Ok(None);
     };
     let kept = Kept::receive(&keeper)?;
@@ -185,16 +185,21 @@ fn take_over(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<Inheritan
 
 /// Fails if a mount is being kept there that this release cannot take over. It stays where it is.
 pub fn vet_inheritance(how: &Supervisor, mountpoint: &Path) -> io::Result<()> {
-    hear_offer(how, mountpoint).map(drop)
+    hear_offer(how.owner, mountpoint).map(drop)
+}
+
+/// Whether this node's mount is waiting there for a daemon.
+pub fn is_kept(owner: u64, path: &Path) -> bool {
+    mount::resolve(path).and_then(|it| hear_offer(owner, &it)).is_ok_and(|it| it.is_some())
 }
 
 /// Gives the supervisor's socket, the connection, the supervisor's pid and the handover.
 fn hear_offer(
-    how: &Supervisor,
+    owner: u64,
     mountpoint: &Path,
 ) -> io::Result<Option<(UnixStream, OwnedFd, u64, Handover)>> {
     let Some(connection) = mount::connection_at(mountpoint)? else { return Ok(None) };
-    let Ok(keeper) = local::connect_within(&name(how.owner, connection), None, STEP_LIMIT) else {
+    let Ok(keeper) = local::connect_within(&name(owner, connection), None, STEP_LIMIT) else {
         return Ok(None);
     };
     // A supervisor that has nothing to pass on hangs up.

@@ -32,6 +32,8 @@ const CROSSING: Duration = Duration::from_secs(1);
 /// The most connections accepted from one peer. One more ends the oldest, which is usually one
 /// whose other end went long ago.
 const ACCEPTED_MAX: usize = 8;
+/// The same for the roles that a workstation may play. Each connection can tie up 80 MiB.
+const UNTRUSTED_MAX: usize = 2;
 const BACKLOG_KEPT: Duration = Duration::from_secs(30);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
 
@@ -217,7 +219,8 @@ impl Switch {
         let mut accepted = self.accepted.borrow_mut();
         let links = accepted.entry(link.peer).or_default();
         links.push(link.clone());
-        if links.len() > ACCEPTED_MAX {
+        let is_trusted = !matches!(link.peer.role, Role::Mount | Role::Onlooker);
+        if links.len() > if is_trusted { ACCEPTED_MAX } else { UNTRUSTED_MAX } {
             links.remove(0).pushed_out.notify();
         }
     }
