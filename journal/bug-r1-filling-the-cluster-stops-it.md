@@ -52,9 +52,25 @@ A disk that another program fills for over 10 s now costs its node snapshots aft
 without taking their term. So it could drop its table on a new leader's word, and then ask a deposed one, which committed and acknowledged an entry that only it had.
 Heartbeats now count only once the replica takes their term. Test: `room::a_plea_never_makes_a_deposed_leader_commit`.
 
-## What is left
+## Deleting in parallel
 
-Five disks of 80 MiB were filled with 45,688 files of 1,000 bytes, until 2 MiB were free on each. Forty threads then unlinked them in the order of their listings. After 6,260 unlinks every disk had no byte left, and every call gave `EIO`.
-That was release 0.2.0, and 0.3.0 does the same with no snapshot. It was not traced. Our guess is that unlinks in that order add orphans' records and empty no page.
+Five disks of 80 MiB were filled with 45,688 files of 1,000 bytes. Forty threads then unlinked them in the order of their listings. After 6,260 unlinks every disk had no byte left, and every call gave `EIO`.
+An outside tester of stress (a model) traced it.
 
-**Its test.** The simulator's `cluster`: `full_disks::many_programs_at_once_can_empty_a_cluster_that_is_full_of_small_files`, which is expected to fail.
+**Cause.** Entries were admitted by their bytes, and their keys counted only once they had been applied. One entry discarded 256 inodes, each on a leaf of its own, which was the whole reserve.
+A needed node could also owe all of its free space to one checkpoint, though the replaced pages are free only two checkpoints later.
+
+| Fix | Where |
+|---|---|
+| On a tight disk, applying waits for a checkpoint once the unsaved keys have used the credit | `consensus/src/store/space.rs` |
+| A needed node's credit is a quarter of what it has left | the same |
+| Entries that discard, reap or spare orphans have one inode for each 64 KiB of the smallest cramped reserve. Discards are sorted | `shard/src/room.rs` |
+| An exhausted shard [takes only deletions](bug-rebuild-2-renames-stop-a-full-cluster.md). Unlinks slow down beside 512 orphans, and give `ENOSPC` beside 2,048 | `shard/src/leader/exhaustion.rs` |
+
+**What failed.** Making an unlink wait until there were fewer orphans. A mount answers a census only after its own changes, so the two waited for each other.
+
+**Cost.** More checkpoints on a tight disk, and nothing on a roomy one.
+
+**Limits.** A key's cost is still an estimate. Entries that prune a snapshot, recount a quota or release a dead node's locks keep their size, which the reserve of a disk under about 256 MiB may not cover. That was not tried.
+
+**Its test.** The simulator's `cluster`: `full_disks::many_programs_at_once_can_empty_a_cluster_that_is_full_of_small_files`. Before the fix an unlink gave `EIO`.

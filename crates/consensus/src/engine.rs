@@ -70,6 +70,7 @@ impl<M: Machine> Engine<M> {
         });
         let weak = Rc::downgrade(&engine);
         engine.host().spawn(Self::keep_time(weak.clone()));
+        engine.host().spawn(Self::resume_after_checkpoints(weak.clone()).map(drop));
         engine.host().spawn(Self::bequeath(weak.clone(), asked).map(drop));
         let watcher = weak.clone();
         engine.rpc.on_unreachable(move |peer| {
@@ -147,6 +148,10 @@ impl<M: Machine> Engine<M> {
             if replica.apply_committed() {
                 self.flush_soon();
             }
+        }
+        // With little credit, waiting for a tick would allow only a few changes in each.
+        if self.store.room.get().is_tight && self.store.is_congested() {
+            self.store.checkpoint_if_due();
         }
         self.set_alarm(running.values().filter_map(|it| it.node.borrow().late_at()).min());
     }
@@ -273,6 +278,17 @@ impl<M: Machine> Engine<M> {
         match race(engine.store.health.failed(), engine.store.until_synced()).await {
             Either::Left(_) => None,
             Either::Right(()) => reply.send(Proof { end: engine.store.end(), proven }).ok(),
+        }
+    }
+
+    async fn resume_after_checkpoints(weak: Weak<Self>) -> Option<()> {
+        let finished = weak.upgrade()?.store.checkpoint_finished.clone();
+        loop {
+            finished.wait().await;
+            let engine = weak.upgrade()?;
+            if engine.store.room.get().is_tight {
+                engine.flush();
+            }
         }
     }
 

@@ -178,7 +178,9 @@ impl<M: Machine> Replica<M> {
         let log = self.stored.log.borrow();
         let index = log.applied.last.index + 1;
         let entry = log.get(index).filter(|_| index <= log.hard.commit && self.is_running())?;
-        Some((index, entry.clone()))
+        let must_wait =
+            matches!(entry.content, Content::Command(_)) && self.store.holds_commands_back();
+        (!must_wait).then(|| (index, entry.clone()))
     }
 
     fn apply(&self, index: u64, entry: Entry) -> Result<(), Error> {

@@ -95,6 +95,7 @@ pub(crate) struct Store {
     has_garbage: Cell<bool>,
     contents: Cell<Contents>,
     is_checkpointing: Cell<bool>,
+    pub checkpoint_finished: Rc<Signal>,
     checkpointed_at: Cell<Time>,
     next_checkpoint_percent: Cell<u64>,
 }
@@ -152,6 +153,7 @@ impl Store {
             room: Cell::default(),
             starved_ticks: Cell::new(0),
             is_checkpointing: Cell::new(false),
+            checkpoint_finished: Rc::default(),
             checkpointed_at: Cell::new(host.now()),
             next_checkpoint_percent: Cell::new(checkpoint::draw_percent(&host)),
             config,

@@ -46,6 +46,10 @@ pub trait Disk: Send + Sync {
     fn missing_ballast(&self) -> u64 {
         0
     }
+    /// How much of it is held.
+    fn held_ballast(&self) -> u64 {
+        0
+    }
     /// Frees a little of that space. False if there is none left.
     fn release_ballast(&self) -> bool {
         false

@@ -168,6 +168,10 @@ impl Disk for DataDir {
         self.ballast.missing()
     }
 
+    fn held_ballast(&self) -> u64 {
+        self.ballast.held(&self.root)
+    }
+
     fn release_ballast(&self) -> bool {
         self.ballast.release(&self.root)
     }

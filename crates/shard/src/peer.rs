@@ -100,6 +100,9 @@ call!(604, Shard, Offer => bool);
 pub struct Cramped {
     /// One of its groups could not do without it, so none of its shards may grow.
     pub is_needed: bool,
+    /// It is needed, and has only what its checkpoints need.
+    #[serde(with = "Since::<8>")]
+    pub is_exhausted: bool,
 }
 cast!(620, Cramped);
 

@@ -5,6 +5,9 @@
 //! is *cramped*, and tells the other members of its groups. While those groups can do without it,
 //! they go on growing. Once one of them *needs* it, all the shards that it is in refuse to grow.
 //!
+//! They still take renames, locks and new attributes, each of which may add a little. So once a node
+//! that is needed has only what its checkpoints need, it is *exhausted*, and they take only deletions.
+//!
 //! A node that is not needed stops following its groups when half of the reserve has gone. It uses
 //! the rest to drop the replicas that have fallen behind, and fetches them again once they fit.
 //!
@@ -27,6 +30,8 @@ use crate::{peer::Cramped, state::ShardMachine};
 /// of what the store leaves free.
 const RESERVE_SHARE: u64 = 40;
 const RESERVE_MAX: u64 = 1 << 30;
+/// A batch has at most one inode for this much of the reserve.
+const RESERVE_PER_INODE: u64 = 64 << 10;
 /// With fewer than this many reserves free, the disk is watched closely and space is given back.
 const TIGHT_BELOW: u64 = 4;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
@@ -60,9 +65,26 @@ impl Room {
     }
 
     pub fn may_grow(&self, shard: ShardId) -> bool {
+        !self.any_member(shard, |it| it.is_needed)
+    }
+
+    pub fn is_exhausted(&self, shard: ShardId) -> bool {
+        self.any_member(shard, |it| it.is_exhausted)
+    }
+
+    /// How many inodes, up to `usual`, one entry may touch. Each may be on pages of its own, and no
+    /// checkpoint can save half an entry.
+    pub fn batch(&self, shard: ShardId, usual: usize) -> usize {
         let map = self.map.get();
-        let is_needed = |node| self.word_of(node).is_some_and(|it| it.is_needed);
-        map.shards.get(&shard).is_none_or(|info| !members(&info.seats).any(is_needed))
+        let all = map.shards.get(&shard).into_iter().flat_map(|info| members(&info.seats));
+        let cramped = all.filter(|node| self.word_of(*node).is_some());
+        let smallest = cramped.filter_map(|node| Some(map.nodes.get(&node)?.capacity)).min();
+        smallest.map_or(usual, |it| ((reserve(it) / RESERVE_PER_INODE) as usize).clamp(1, usual))
+    }
+
+    fn any_member(&self, shard: ShardId, test: impl Fn(Cramped) -> bool) -> bool {
+        let (map, passes) = (self.map.get(), |node| self.word_of(node).is_some_and(&test));
+        map.shards.get(&shard).is_some_and(|info| members(&info.seats).any(passes))
     }
 
     pub async fn watch_disk(self: Rc<Self>, groups: Groups<ShardMachine>) {
@@ -72,19 +94,20 @@ impl Room {
             let measuring = host.blocking(move || {
                 // Each checkpoint tells the disk how large the state is.
                 disk.restore_ballast(0);
-                disk.space()
+                (disk.space(), disk.held_ballast())
             });
-            let Ok(Space { total, free }) = measuring.await else {
+            let (Ok(Space { total, free }), ballast) = measuring.await else {
                 host.sleep(MEASURE_EVERY).await;
                 continue;
             };
-            let reserve = RESERVE_MAX.min(total / RESERVE_SHARE);
+            let reserve = reserve(total);
             let is_tight = free < reserve * TIGHT_BELOW;
             let floor = reserve / 2;
             // A hollow replica has made room on the disk, but is of no use to its group.
             let is_cramped = free < reserve || groups.has_hollow();
             let is_needed = is_cramped && self.is_needed(free < floor);
-            groups.set_room(baton_consensus::Room { free, floor, is_needed, is_tight });
+            let room = baton_consensus::Room { free, floor, is_needed, is_tight };
+            groups.set_room(room);
             if groups.is_starved() && !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(free, "No space left on device: the shards go on without this node");
             }
@@ -92,11 +115,17 @@ impl Room {
             if !is_cramped {
                 self.cramped.borrow_mut().remove(&host.node());
             } else {
-                let word = Cramped { is_needed };
+                let is_exhausted = is_needed && free + ballast < room.working_space();
+                let word = Cramped { is_needed, is_exhausted };
                 let is_news = self.word_of(host.node()) != Some(word);
                 self.note(host.node(), word);
                 if is_news {
-                    tracing::warn!(free, shards_give_enospc = word.is_needed, "the disk is full");
+                    tracing::warn!(
+                        free,
+                        shards_give_enospc = is_needed,
+                        is_exhausted,
+                        "the disk is full"
+                    );
                 }
                 if is_news || host.now() - told_at >= TELL_EVERY {
                     told_at = host.now();
@@ -134,6 +163,10 @@ impl Room {
         let (word, until) = *self.cramped.borrow().get(&node)?;
         (self.rpc.host().now() < until).then_some(word)
     }
+}
+
+fn reserve(capacity: u64) -> u64 {
+    RESERVE_MAX.min(capacity / RESERVE_SHARE)
 }
 
 /// The council's log is on the same disk, so it counts too.

@@ -100,7 +100,9 @@ impl Node {
         if self.ticks >= self.hand_over_began + HAND_OVER_TICKS {
             self.raw.raft.abort_leader_transfer();
         }
-        self.congested_ticks = if self.store.is_congested() { self.congested_ticks + 1 } else { 0 };
+        // If this node is needed, every commit waits for a disk like its own, whoever leads.
+        let holds_up = self.store.is_congested() && !self.store.room.get().is_needed;
+        self.congested_ticks = if holds_up { self.congested_ticks + 1 } else { 0 };
         if self.congested_ticks >= CONGESTED_TICKS {
             self.transfer(None);
         }

@@ -134,6 +134,7 @@ impl Store {
         self.checkpointed_at.set(self.host.now());
         self.next_checkpoint_percent.set(draw_percent(&self.host));
         self.is_checkpointing.set(false);
+        self.checkpoint_finished.notify();
     }
 }
 

@@ -3,6 +3,9 @@
 //! Deleting takes room too, since the state file is never changed in place. So entries and snapshots
 //! are taken only while the disk can pay for them and still have its *floor* free. At the floor the
 //! store is *starved*: its replicas fall behind, and then give their tables up (see `node::hollow`).
+//!
+//! How many pages an entry costs shows only once it has been applied. So applying waits for a
+//! checkpoint too, and none is larger than the credit and one entry.
 
 use std::time::Duration;
 
@@ -16,6 +19,9 @@ const COST_PER_KEY: u64 = 4096;
 const CREDIT_MIN: u64 = 256 * 1024;
 /// The disk's ballast is counted on for as much as the floor, up to this. It is twice that or more.
 const BALLAST_CREDIT_MAX: u64 = 16 << 20;
+/// A store that is needed may owe this share of what is left. The pages that one checkpoint replaces
+/// are of no use to the next, and a key may cost a branch and a neighbour as well as its leaf.
+const CREDIT_SHARE: u64 = 4;
 
 /// What the role knows of its disk.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +38,13 @@ pub struct Room {
 impl Default for Room {
     fn default() -> Self {
         Self { free: u64::MAX, floor: 0, is_needed: false, is_tight: false }
+    }
+}
+
+impl Room {
+    /// What a node that is needed must have left, free or in its ballast, for checkpoints alone.
+    pub fn working_space(&self) -> u64 {
+        self.floor.min(BALLAST_CREDIT_MAX)
     }
 }
 
@@ -54,16 +67,24 @@ impl Store {
 
     /// At most about this much of the disk will go to what has been taken and not yet saved.
     pub(super) fn debt(&self) -> u64 {
-        let keys: u64 = self.groups.borrow().values().map(|it| it.table.unsaved_keys()).sum();
-        (self.backlog() + self.admitted_bytes.get()) * COST_PER_BYTE + keys * COST_PER_KEY
+        (self.backlog() + self.admitted_bytes.get()) * COST_PER_BYTE + self.debt_for_keys()
+    }
+
+    fn debt_for_keys(&self) -> u64 {
+        self.groups.borrow().values().map(|it| it.table.unsaved_keys() * COST_PER_KEY).sum()
+    }
+
+    /// Whether committed commands must wait for a checkpoint. If so, one is due.
+    pub fn holds_commands_back(&self) -> bool {
+        self.room.get().is_tight && self.debt_for_keys() > self.credit()
     }
 
     /// The most debt that the disk can bear.
     pub(super) fn credit(&self) -> u64 {
-        let Room { free, floor, is_needed, .. } = self.room.get();
-        match is_needed {
-            true => free.max(floor.min(BALLAST_CREDIT_MAX)),
-            false => free.saturating_sub(floor),
+        let room = self.room.get();
+        match room.is_needed {
+            true => room.free.max(room.working_space()) / CREDIT_SHARE,
+            false => room.free.saturating_sub(room.floor),
         }
         .max(CREDIT_MIN)
     }

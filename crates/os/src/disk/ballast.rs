@@ -60,6 +60,10 @@ impl Ballast {
         self.missing.load(Relaxed)
     }
 
+    pub(super) fn held(&self, dir: &Root) -> u64 {
+        self.with_file(dir, false, |_, held| Ok(held)).unwrap_or(0)
+    }
+
     /// Gives a little to the file system. False if there is none left.
     pub(super) fn release(&self, dir: &Root) -> bool {
         let release = |file: &File, held: u64| {

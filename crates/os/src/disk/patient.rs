@@ -162,6 +162,10 @@ impl Disk for Patient<dyn Disk> {
         self.inner.missing_ballast()
     }
 
+    fn held_ballast(&self) -> u64 {
+        self.inner.held_ballast()
+    }
+
     fn is_short(&self) -> bool {
         self.patience.shortages.0.load(SeqCst) > 0
     }

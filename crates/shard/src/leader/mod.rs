@@ -6,6 +6,7 @@ mod audit;
 mod calm;
 mod chores;
 mod coordinator;
+mod exhaustion;
 mod facts;
 mod heat;
 mod lock_queues;

@@ -68,7 +68,13 @@ impl Leader {
                     passed = self.reap_without_room(passed, through).await?;
                     break;
                 }
-                self.propose(Command::Reap { through }).await?;
+                let command = match self.fitness.room.batch(self.shard, REAP_MAX) {
+                    REAP_MAX => Command::Reap { through },
+                    few => Command::ReapSome {
+                        orphans: self.records().orphans((0, Ino(0)), through, few),
+                    },
+                };
+                self.propose(command).await?;
             }
         }
     }
@@ -83,7 +89,7 @@ impl Leader {
         let mut due = self.records().orphans(after, through, CRAMPED_BATCH);
         let next = due.get(CRAMPED_BATCH - 1).copied().unwrap_or_default();
         due.retain(|(_, ino)| !self.records().has_past(*ino));
-        for orphans in due.chunks(REAP_MAX) {
+        for orphans in due.chunks(self.fitness.room.batch(self.shard, REAP_MAX)) {
             while orphans.iter().any(|orphan| self.records().is_queued(*orphan)) {
                 self.propose(Command::ReapSome { orphans: orphans.to_vec() }).await?;
             }
@@ -144,9 +150,11 @@ impl Leader {
             unused.remove(open);
         }
 
-        let inos: Vec<_> = inos.into_iter().filter(|ino| unused.contains(ino)).collect();
+        let mut inos: Vec<_> = inos.into_iter().filter(|ino| unused.contains(ino)).collect();
+        // Neighbours share pages.
+        inos.sort_unstable();
         self.suspects.doomed.replace(unused);
-        for batch in inos.chunks(DISCARD_BATCH) {
+        for batch in inos.chunks(self.fitness.room.batch(self.shard, DISCARD_BATCH)) {
             self.propose(Command::Discard { inos: batch.to_vec() }).await?;
         }
         self.suspects.doomed.take();

@@ -75,7 +75,10 @@ impl Leader {
                 return Ok(Ballot::Cast { vote: intent.vote, expiry });
             }
             let is_cramped = !self.fitness.room.may_grow(self.shard);
-            let adds_name = |step: &Step| matches!(step, Step::Bind { was: None, to: Some(_), .. });
+            let lacks_room = |step: &Step| match step {
+                Step::Bind { was: None, to: Some(_), .. } => is_cramped,
+                _ => self.fitness.room.is_exhausted(self.shard) && !self.can_afford_step(step),
+            };
             // A new directory then stays on its parent's shard.
             if self.map.is_cut_off() || is_cramped && intents::is_birth(steps) {
                 return Err(Refusal::Unavailable);
@@ -96,7 +99,7 @@ impl Leader {
                 }
                 Err(Stall::Stale) => return Ok(Ballot::Stale),
                 // An objection that is not logged holds no claim, but room is no fact that a claim could hold.
-                Ok(Ok(_)) if is_cramped && prepare.steps.iter().any(adds_name) => {
+                Ok(Ok(_)) if prepare.steps.iter().any(lacks_room) => {
                     let vote = Vote { index: 0, outcome: Err(Errno::NOSPC) };
                     return Ok(Ballot::Cast { vote, expiry: self.records().expiries().fenced });
                 }

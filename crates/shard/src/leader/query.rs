@@ -190,8 +190,8 @@ impl Leader {
 
     async fn keep_alive(&self, mut inos: Vec<Ino>) -> Result<Detail, Refusal> {
         inos.retain(|ino| self.records().inode(*ino).is_some_and(|inode| inode.attr.nlink == 0));
-        if !inos.is_empty() {
-            self.propose(Command::Spare { inos: inos.clone() }).await?;
+        for batch in inos.chunks(self.fitness.room.batch(self.shard, usize::MAX)) {
+            self.propose(Command::Spare { inos: batch.to_vec() }).await?;
         }
         Ok(Detail::Orphans(inos))
     }

@@ -47,6 +47,9 @@ impl Leader {
 
     async fn carry_out(self: Rc<Self>, submit: Submit) -> Result<Receipt, Refusal> {
         let mut order = self.order_for(submit);
+        if self.fitness.room.is_exhausted(self.shard) {
+            order.evidence.lacks_room = !Box::pin(self.can_afford(&order)).await;
+        }
         let judged = self.has_quotas().then(|| self.moved_by(&order.change));
         let _holds_room = match judged {
             Some(_) => Some(Box::pin(self.judge_by_quotas(&mut order)).await?),

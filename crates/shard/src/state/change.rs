@@ -63,6 +63,9 @@ pub struct Evidence {
     /// It is a link whose file and directory are under different quotas.
     #[serde(with = "Since::<7>")]
     pub crosses_quotas: bool,
+    /// The disks are exhausted, and the leader has found that they cannot pay for this change.
+    #[serde(with = "Since::<8>")]
+    pub lacks_room: bool,
 }
 
 /// A look at an inode on another shard. Nothing is held, so the prepare checks it again.
@@ -169,7 +172,7 @@ pub fn run(draft: &mut Draft, order: &Order) -> Result<Result<Detail, Errno>, St
 
 fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
     let (session, evidence) = (order.session, &order.evidence);
-    if evidence.is_cramped && takes_room(&order.change) {
+    if evidence.lacks_room || evidence.is_cramped && takes_room(&order.change) {
         return Err(Errno::NOSPC.into());
     }
     let (premises, shard) = (&order.premises[..], draft.shard);

@@ -31,26 +31,30 @@ async fn fill_with_small_files(s: &Stage) -> Vec<(Ino, Vec<Name>)> {
     join_all((0..PROGRAMS).map(fill)).await
 }
 
-/// An open bug: giving the space back takes more than there is.
+async fn empty_and_save(s: &Stage, listings: Vec<(Ino, Vec<Name>)>) {
+    let empty = async |(dir, _)| {
+        for (file, _) in s.a.list(dir).await.unwrap() {
+            assert_eq!(s.a.remove(dir, &file, false).await, Ok(()), "{:?}", free(s));
+        }
+    };
+    join_all(listings.into_iter().map(empty)).await;
+    s.world.sleep(MINUTE).await;
+    assert_eq!(s.b.put(ROOT, &name("new"), 0, text("x")).await.err(), None, "{:?}", free(s));
+}
+
+/// In the order of a listing, each inode is on a page of its own.
 #[test]
 fn many_programs_at_once_can_empty_a_cluster_that_is_full_of_small_files() {
     play_once(0, async |s| {
-        let empty = async |(dir, files): (Ino, Vec<Name>)| {
-            for file in files {
-                assert_eq!(s.a.remove(dir, &file, false).await, Ok(()), "{:?}", free(s));
-            }
-        };
-        join_all(fill_with_small_files(s).await.into_iter().map(empty)).await;
-        s.world.sleep(MINUTE).await;
-        assert_eq!(s.b.put(ROOT, &name("new"), 0, text("x")).await.err(), None, "{:?}", free(s));
+        empty_and_save(s, fill_with_small_files(s).await).await;
     });
 }
 
-/// An open bug: a rename is taken to need no room.
 #[test]
 fn longer_names_do_not_stop_a_full_cluster() {
     play_once(0, async |s| {
-        for (dir, files) in fill_with_small_files(s).await {
+        let listings = fill_with_small_files(s).await;
+        for &(dir, ref files) in &listings {
             for (number, file) in files.iter().enumerate() {
                 let longer = name(&format!("{number:0250}"));
                 let outcome = s.a.rename((dir, file), (dir, &longer), RenameMode::Replace).await;
@@ -59,6 +63,7 @@ fn longer_names_do_not_stop_a_full_cluster() {
             }
         }
         assert_eq!(s.b.list(ROOT).await.unwrap().len(), PROGRAMS);
+        empty_and_save(s, listings[..PROGRAMS / 4].to_vec()).await;
     });
 }
 
