@@ -1,4 +1,4 @@
-# stores-3: rot on a full disk is never mended (open)
+# stores-3: rot on a full disk is never mended
 
 **Found by** an outside tester of stores and collection (a model).
 
@@ -9,6 +9,10 @@
 **Cause.** `mend` (`store/src/mend.rs`) writes the new copy before it frees the bad one, and that is refused at the reserve (`store/src/shelf/append.rs`).
 The council moves a trio off a full node only if that member is incomplete (`council/src/plan/trios.rs`), and this one is complete but in doubt.
 
-**Not fixed yet.** The fix to try: let a mend use the reserve, or the damaged copy's own place. Move a trio whose full member has not vouched for it for a minute.
+**Fix.** Once a full store has been in doubt for 30 s, the council moves the trios that it does not vouch for, at the pace of a drain.
 
-**Test.** The simulator's `cluster`: `full_disks::a_chunk_that_rots_on_a_full_disk_gets_its_third_copy_again`, which is expected to fail.
+Letting a mend use the reserve was the other choice. But that is promised to buffered writes and to the metadata, and does not help a disk with no byte left.
+
+**Cost.** The whole trio is copied, and not only the bad chunks.
+
+**Test.** The simulator's `cluster`: `full_disks::a_chunk_that_rots_on_a_full_disk_gets_its_third_copy_again`. Before the fix a file stayed at two copies.

@@ -20,6 +20,8 @@ const SHUN_MIN: Duration = Duration::from_millis(100);
 const SHUN_MAX: Duration = Duration::from_secs(10);
 /// How long a store's own word that it is full is believed.
 const FULL_FOR: Duration = Duration::from_secs(2);
+/// How long its word that it is working through a backlog is believed. A writer asks more often.
+const BACKLOGGED_FOR: Duration = Duration::from_secs(4);
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +38,7 @@ struct Peer {
     shunned_until: Time,
     full_until: Time,
     overdrawn_until: Time,
+    backlogged_until: Time,
 }
 
 #[derive(Clone)]
@@ -82,6 +85,21 @@ impl Peers {
         if is_overdrawn {
             peer.overdrawn_until = peer.full_until;
         }
+    }
+
+    /// Whether the store keeps writes waiting, though its disk is getting others done.
+    pub fn is_backlogged(&self, node: NodeId) -> bool {
+        let now = self.rpc.host().now();
+        self.peers.borrow().get(&node).is_some_and(|peer| now < peer.backlogged_until)
+    }
+
+    pub fn backlogged(&self) -> Vec<NodeId> {
+        self.peers.borrow().keys().copied().filter(|node| self.is_backlogged(*node)).collect()
+    }
+
+    pub fn found_backlogged(&self, node: NodeId) {
+        let until = self.rpc.host().now() + BACKLOGGED_FOR;
+        self.peers.borrow_mut().entry(node).or_default().backlogged_until = until;
     }
 
     /// Notes that the store failed, or is later than it should be.

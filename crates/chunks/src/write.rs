@@ -14,7 +14,7 @@ use baton_wire::{
     block::{Blocks, make_image},
     fs::{CHUNK_MAX, ChunkRef},
     map::Standing,
-    store::{COPIES, DeleteChunks, PutChunk, PutRefusal, Receipt},
+    store::{COPIES, DeleteChunks, PutChunk, PutProgress, PutRefusal, Receipt, TracePut},
     timing::{HOLD, PATIENCE},
 };
 use bytes::Bytes;
@@ -35,7 +35,8 @@ const IN_FLIGHT: RangeInclusive<u64> = 24 << 20..=56 << 20;
 const ATTEMPTS_MAX: usize = 3;
 /// A hedge writes three more copies, so few may be wasted.
 const HEDGING: Terms = Terms { floor: Duration::from_millis(25), price: 40, burst: 16 };
-/// An image is sent again after this long without a reply or any movement, and then after twice as long.
+/// An image is asked after when this long has passed without a reply or any movement, and then after
+/// twice as long. It is sent again unless the store has it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The pause before asking a busy store again, and before looking for a trio again.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -58,7 +59,7 @@ pub struct Writer {
     in_flight: InFlight,
     pub next_seq: Cell<u64>,
     last_success: Cell<Time>,
-    /// When an attempt was last seen to be waiting only for its bytes to get through.
+    /// When an attempt was last seen to be waiting only for its turn, on a link or at a disk.
     last_moving: Cell<Option<Time>>,
     last_out_of_room: Cell<Option<Time>>,
 }
@@ -198,7 +199,9 @@ impl Writer {
             }
             let waited = self.rpc.host().timeout(self.hedger.delay(len), outcomes.next()).await;
             let Ok(Some((outcome, attempt))) = waited else {
-                if running.iter().any(|it| it.awaits_only(|node| self.traffic.is_moving(node))) {
+                let is_moving =
+                    |node| self.traffic.is_moving(node) || self.peers.is_backlogged(node);
+                if running.iter().any(|it| it.awaits_only(is_moving)) {
                     self.last_moving.set(Some(self.now()));
                     deadline = last_deadline.min(self.now() + PATIENCE);
                 }
@@ -251,6 +254,15 @@ impl Writer {
         // Once a late store is known to be down, it alone is to blame.
         let blames_down = late.iter().any(is_down);
         late.retain(|node| !blames_down || is_down(node));
+        if !running.is_empty() && !blames_down {
+            let backlogged = self.peers.backlogged();
+            let is_queued = |it: &Rc<Attempt>| it.awaits_only(|node| backlogged.contains(&node));
+            // That is overload. A hedge would only go to the end of another queue, and make it longer.
+            if backlogged.len() >= COPIES && running.iter().any(is_queued) {
+                return None;
+            }
+            late.extend(backlogged);
+        }
 
         let health = |node| {
             let is_usable = !late.contains(&node) && !self.peers.is_full(node, now, may_overdraw);
@@ -261,10 +273,17 @@ impl Writer {
             choose(map, near, health, host.random())
         });
         let is_sound = target.is_some_and(|target| target.health != Health::Down);
-        if !is_sound && (running.is_empty() || blames_down) {
-            let is_unfit =
-                |node: &NodeId| is_down(node) || self.peers.is_full(*node, now, may_overdraw);
-            self.atlas.ask_for_trio(self.stores().into_iter().filter(is_unfit).collect());
+        // The racks may put a slow store in every trio.
+        let has_straggler = |it: &Rc<Attempt>| {
+            it.awaited.borrow().len() < COPIES && now - it.started > RESEND_AFTER
+        };
+        let is_stuck = running.is_empty() || blames_down;
+        if !is_sound && (is_stuck || running.iter().all(has_straggler)) {
+            let is_unfit = |node: &NodeId| is_down(node) || health(*node).is_none();
+            let (unfit, fit): (Vec<_>, Vec<_>) = self.stores().into_iter().partition(is_unfit);
+            if is_stuck || fit.len() >= COPIES {
+                self.atlas.ask_for_trio(unfit);
+            }
         }
         let Some(latest) = running.last() else { return target };
         // An attempt that waits for a dead store does not count: it must not keep out a good one.
@@ -302,9 +321,11 @@ impl Writer {
     async fn send(&self, node: NodeId, request: &PutChunk, image: &Bytes) -> Result<u64, Failure> {
         let (mut timeout, mut pause) = (RESEND_AFTER, PAUSE);
         // The answer to an earlier copy will do, however late it is.
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, mut is_queued) = (FuturesUnordered::new(), false);
         loop {
-            calls.push(self.rpc.call_with(node, request, image.clone(), EXCUSE_MAX));
+            if !std::mem::take(&mut is_queued) || calls.is_empty() {
+                calls.push(self.rpc.call_with(node, request, image.clone(), EXCUSE_MAX));
+            }
             let reply = self.traffic.timeout(node, timeout, calls.next()).await;
             match reply.ok().flatten().unwrap_or(Err(CallError::TimedOut)) {
                 Ok((Ok(Receipt { epoch, stored }), _)) => {
@@ -312,6 +333,9 @@ impl Writer {
                     return Ok(epoch);
                 }
                 Ok((Err(PutRefusal::Busy), _)) => {
+                    if pause == PAUSE_MAX {
+                        self.trace(node, request.chunk.id).await;
+                    }
                     self.rpc.host().sleep(pause).await;
                     pause = PAUSE_MAX.min(pause * 2);
                 }
@@ -323,13 +347,27 @@ impl Writer {
                     }
                     return Err(Failure::Refused(node, refusal));
                 }
-                Err(CallError::TimedOut) => timeout = RESEND_AFTER * 2,
+                Err(CallError::TimedOut) => {
+                    timeout = RESEND_AFTER * 2;
+                    is_queued = self.trace(node, request.chunk.id).await.is_queued;
+                }
                 Err(CallError::Unreachable | CallError::Garbled) => {
                     self.peers.suspect(node);
                     return Err(Failure::Unreachable(node));
                 }
             }
         }
+    }
+
+    async fn trace(&self, node: NodeId, id: ChunkId) -> PutProgress {
+        if self.rpc.host().level().get() < TracePut::LEVEL {
+            return PutProgress::default();
+        }
+        let progress = self.rpc.call(node, &TracePut { id }, HOLD).await.unwrap_or_default();
+        if progress.is_working {
+            self.peers.found_backlogged(node);
+        }
+        progress
     }
 
     /// Nobody else knows this attempt's name, so its copies may go at once. The stores' sweep

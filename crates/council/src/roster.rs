@@ -24,6 +24,10 @@ const CROWD_MIN: usize = 32;
 const CROWD_SHARE: usize = 4;
 /// A capacity is logged again when it differs by more than one part in this many.
 const CAPACITY_TOLERANCE: u64 = 50;
+/// A node that a writer could not wait for is given no trios for this long, except to repair them.
+const AVOIDED_FOR: Duration = Duration::from_secs(300);
+/// A full store that has not vouched for a trio in this time is taken to have no room to mend it.
+const MEND_PATIENCE: Duration = Duration::from_secs(30);
 const COPIES: u64 = 3;
 
 /// The nodes that are marked silent, each with its silence and its absence.
@@ -45,12 +49,22 @@ struct Heard {
     silence: Duration,
     /// The part of the silence since the node was last in maintenance.
     absence: Duration,
+    avoided_for_another: Duration,
+    /// For how long its disk has been full, with a trio that it does not vouch for.
+    full_and_in_doubt_for: Duration,
     last: Option<Report>,
     /// Which report that was, counting all nodes' from 1.
     last_number: u64,
     /// How many reports there had been when the node first asked to have its disk replaced.
     asked_after: Option<u64>,
     trios: Option<Vec<(TrioId, u64)>>,
+}
+
+impl Heard {
+    fn doubted(&self) -> impl Iterator<Item = TrioId> {
+        let trios = self.last.iter().flat_map(|it| &it.copies).flat_map(|it| &it.trios);
+        trios.filter(|it| it.1 == Soundness::Doubted).map(|it| it.0)
+    }
 }
 
 impl Roster {
@@ -91,6 +105,21 @@ impl Roster {
     pub fn awaited(&self, node: NodeId, group: GroupId) -> &[NodeId] {
         let on_probation = self.last_report(node).and_then(|it| it.on_probation.as_ref());
         on_probation.into_iter().flatten().find(|it| it.0 == group).map_or(&[], |it| &it.1)
+    }
+
+    /// A writer has been given a trio without the node, although that is in service and has room.
+    pub fn note_avoided(&mut self, node: NodeId) {
+        self.agents.entry(node).or_default().avoided_for_another = AVOIDED_FOR;
+    }
+
+    /// The trios that the node has no room to mend.
+    pub fn unmendable(&self, node: NodeId) -> Vec<TrioId> {
+        let heard = self.agents.get(&node).filter(|it| it.full_and_in_doubt_for >= MEND_PATIENCE);
+        heard.into_iter().flat_map(Heard::doubted).collect()
+    }
+
+    pub fn is_avoided(&self, node: NodeId) -> bool {
+        self.agents.get(&node).is_some_and(|heard| !heard.avoided_for_another.is_zero())
     }
 
     /// The node asks to have its disk replaced. Only the first time counts.
@@ -157,6 +186,10 @@ impl Roster {
                 let heard = self.agents.entry(node).or_default();
                 let is_excused = info.standing == Standing::Maintenance;
                 heard.silence += listened;
+                let is_stuck = info.full && heard.doubted().next().is_some();
+                heard.full_and_in_doubt_for =
+                    if is_stuck { heard.full_and_in_doubt_for + listened } else { Duration::ZERO };
+                heard.avoided_for_another = heard.avoided_for_another.saturating_sub(listened);
                 heard.absence = if is_excused { Duration::ZERO } else { heard.absence + listened };
             }
         }

@@ -9,8 +9,8 @@ use baton_wire::{
     fs::ChunkRef,
     store::{
         Attest, COPIES, Condition, Coverage, DeleteChunks, HandOver, INVENTORY_MAX, Inventory,
-        IsGone, ListChunks, Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Receipt,
-        Served, VerifyChunks,
+        IsGone, ListChunks, Ping, Purpose, PutChunk, PutProgress, PutRefusal, ReadBlocks,
+        ReadRefusal, Receipt, Served, TracePut, VerifyChunks,
     },
     timing::HOLD,
 };
@@ -59,6 +59,11 @@ impl Store {
         });
         let store = self.clone();
         self.rpc.serve(move |_, _: Ping| ready(!store.shelf.has_failed()));
+        let store = self.clone();
+        self.rpc.serve(move |_, TracePut { id }| {
+            let is_queued = store.arrivals.chunks.borrow().contains(&id);
+            ready(PutProgress { is_queued, is_working: store.shelf.is_working() })
+        });
         let store = self.clone();
         self.rpc.serve(move |_, request: ListChunks| store.clone().list(request));
         let store = self.clone();

@@ -210,6 +210,7 @@ impl Shelf {
     /// Removes garbage, and remembers for a while not to take it in again.
     pub fn delete(&self, trio: TrioId, id: ChunkId) {
         self.0.index.borrow_mut().bury(id);
+        self.withdraw(id);
         self.remove_copy(trio, id, Removal::Garbage(id));
     }
 

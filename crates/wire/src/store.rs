@@ -121,6 +121,25 @@ call!(407, Store, IsGone => bool);
 pub struct Ping;
 call!(403, Store, Ping => bool);
 
+/// Asks after a chunk whose receipt is late, which costs the store far less than another copy would.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TracePut {
+    pub id: ChunkId,
+}
+call!(411, Store, TracePut => PutProgress);
+
+impl TracePut {
+    pub const LEVEL: crate::Level = crate::Level(8);
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PutProgress {
+    /// The image has arrived, and will be answered.
+    pub is_queued: bool,
+    /// The disk has writes to do, and is getting them done.
+    pub is_working: bool,
+}
+
 /// Asks whether a store vouches, at this moment, for every trio that it is a complete holder of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attest;

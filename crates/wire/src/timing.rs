@@ -41,6 +41,9 @@ pub const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(120);
 /// How often a role shows its node's agent that its disk work is getting done.
 pub const PULSE_EVERY: Duration = Duration::from_secs(1);
 
+/// A disk that is merely slow gets something done in this time.
+pub const STALL_MAX: Duration = Duration::from_secs(10);
+
 /// How long a change of owner waits for other mounts, and a directory's move for a lock in their kernels.
 pub const PUSH_LIMIT: Duration = Duration::from_secs(2);
 

@@ -38,7 +38,7 @@ fn fuzz_messages() {
         calls!(bytes => audit::SumDirectory, audit::SumFiles);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver, store::Attest,
-            store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);
+            store::IsGone, store::Ping, store::TracePut, store::ListChunks, store::VerifyChunks);
         calls!(bytes => token::Recall, token::RecallWrite, token::Refresh, token::Census,
             token::AwaitReleases, token::Push, token::YieldPages, token::SaveStores, token::Purge);
     });

@@ -79,6 +79,7 @@ fn golden_public_messages() {
         store::TraceLoan,
         store::IsGone,
         store::Ping,
+        store::TracePut,
         store::Attest,
         store::ListChunks,
         store::VerifyChunks,

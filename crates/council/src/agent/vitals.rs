@@ -10,12 +10,13 @@ use std::{
     time::Duration,
 };
 
-use baton_wire::{Role, timing::PULSE_EVERY};
+use baton_wire::{
+    Role,
+    timing::{PULSE_EVERY, STALL_MAX},
+};
 
 use super::{Agent, Forever};
 
-/// A disk that is merely slow gets something done in this time.
-const STALL_MAX: Duration = Duration::from_secs(10);
 /// A shortage is no slowness, so it counts as soon as it has lasted this long.
 const SHORTAGE_MAX: Duration = Duration::from_secs(2);
 /// A disk that gets one thing done and then stalls again has not recovered.

@@ -124,6 +124,11 @@ impl Leader {
         self.confirm().await?;
         let steps = self.plan(|state, roster| plan::trio_without(state, roster, &need.avoid));
         if !steps.is_empty() {
+            for (node, info) in &self.council.state().map().nodes {
+                if info.is_serving() && !info.full && need.avoid.contains(node) {
+                    self.roster.borrow_mut().note_avoided(*node);
+                }
+            }
             self.commit(Command::Plan(steps)).await?;
         }
         let update = self.council.state().history.since(need.have);

@@ -46,6 +46,10 @@ pub struct Site<'a> {
     absence: Duration,
     /// It has only just joined, and a recovery could overlook whatever it was given.
     is_unwitnessed: bool,
+    /// Writers have lately needed a trio without it.
+    pub is_avoided: bool,
+    /// The trios that it has no room to mend.
+    pub unmendable: Vec<TrioId>,
     rack: usize,
     /// Its capacity, relative to the mean.
     pub weight: f64,
@@ -275,6 +279,8 @@ fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
         node,
         info,
         absence: roster.absence(node),
+        is_avoided: roster.is_avoided(node),
+        unmendable: roster.unmendable(node),
         is_unwitnessed: roster.lacks_witnesses(node) && !state.holds_anything(node),
         // Release 0.1.0 stored labels as they were typed.
         rack: match crate::tidy_rack(&info.rack) {

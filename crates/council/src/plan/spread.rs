@@ -159,6 +159,7 @@ impl Layout<'_> {
     fn may_receive(&self, at: At) -> bool {
         let site = &self.sites[at];
         site.takes_chunks()
+            && !site.is_avoided
             && site.trios.len() < TRIOS_MAX
             && self.has_time_to_copy(at)
             && self.may_close_another()

@@ -34,7 +34,9 @@ impl Layout<'_> {
     }
 
     pub(super) fn add_spare_trio(&mut self, avoid: &[NodeId]) {
-        if self.trio_count < usual_count(self.sites.len()) * SPARE_FACTOR
+        // Trios that only went round slow disks must not use up those that a failure needs.
+        let is_needed = !super::has_open_trio(self.state, &[], |info| !info.silent);
+        if (is_needed || self.trio_count < usual_count(self.sites.len()) * SPARE_FACTOR)
             && !self.add_trio(avoid, false)
             && !super::has_open_trio(self.state, avoid, |info| !info.silent)
         {
@@ -64,7 +66,9 @@ impl Layout<'_> {
             let is_lost = site.is_dead()
                 || site.is_missing_for(LAST_COPY_AFTER) && (is_urgent || site.is_draining())
                 || site.info.full && !member.complete;
-            let is_retiring = site.is_draining() && self.may_close_another();
+            let is_retiring = (site.is_draining()
+                || !site.info.silent && site.unmendable.contains(&trio))
+                && self.may_close_another();
             if !is_lost && !is_retiring {
                 continue;
             }

@@ -71,7 +71,6 @@ fn free(s: &Stage) -> [u64; 5] {
     [0, 1, 2, 3, 4].map(|node| s.world.disk(NodeId(node)).space().unwrap().free)
 }
 
-/// An open bug: the new copy is refused at the reserve, and the trio stays where it is.
 #[test]
 fn a_chunk_that_rots_on_a_full_disk_gets_its_third_copy_again() {
     const FULL: NodeId = NodeId(4);

@@ -6,7 +6,6 @@ use baton_world::DiskFaults;
 
 use crate::script::*;
 
-/// An open bug: a writer asks for another trio only if a store is down.
 #[test]
 fn a_slow_disk_that_is_alone_in_its_rack_does_not_hold_saves_up() {
     const ALONE: NodeId = NodeId(2);
@@ -25,6 +24,13 @@ fn a_slow_disk_that_is_alone_in_its_rack_does_not_hold_saves_up() {
             let took = world.now() - began;
             assert!(took < 4 * SECOND, "a save took {took:?}");
         }
+        // The spare trio has two members in one rack, and yet is not moved back while it is needed.
+        let trios = cluster.map().await.trios.len();
+        for number in 10..70 {
+            world.sleep(3 * SECOND).await;
+            mount.put(ROOT, &name(&number.to_string()), 0, big(number)).await.unwrap();
+        }
+        assert_eq!(cluster.map().await.trios.len(), trios);
     });
     world.shutdown();
 }

@@ -12,10 +12,12 @@ use std::{
 
 use baton_host::{Disk, File, Space, Time};
 use baton_wire::{
+    ChunkId,
     block::Blocks,
     fs::{CHUNK_MAX, ChunkRef},
     room::{overdraft, reserve},
     store::PutRefusal,
+    timing::STALL_MAX,
 };
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -154,6 +156,19 @@ impl Shelf {
     pub fn stalled_for(&self) -> Duration {
         let lanes = self.0.lanes.borrow();
         if lanes.running == 0 { Duration::ZERO } else { self.0.host.now() - lanes.last_progress }
+    }
+
+    pub fn is_working(&self) -> bool {
+        self.0.lanes.borrow().running > 0 && self.stalled_for() < STALL_MAX
+    }
+
+    /// Spares the disk a chunk that was deleted before its turn came, as a hedge that has lost is.
+    pub(super) fn withdraw(&self, id: ChunkId) {
+        let queue = &mut self.0.lanes.borrow_mut().queue;
+        let place = queue.iter().position(|waiting| waiting.chunk.id == id);
+        if let Some(waiting) = place.and_then(|place| queue.remove(place)) {
+            let _ = waiting.done.send(Ok(()));
+        }
     }
 
     /// Free bytes say nothing of inodes and quotas, so a disk that has refused a write counts as

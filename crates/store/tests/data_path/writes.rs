@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use baton_wire::{
-    Call, Errno, NodeId, TrioId,
+    Call, Errno, Level, NodeId, TrioId,
     fs::CHUNK_MAX,
     store::{Condition, PutChunk, VerifyChunks},
     timing::PATIENCE,
@@ -122,6 +122,36 @@ fn hedging_adds_little_when_every_disk_is_slow() {
     farm.world.block_on(join_all((0..10).map(writer)));
     let sent = farm.world.counters().requests[&PutChunk::METHOD];
     assert!(sent < 3 * 1100, "{sent} images for 1000 chunks");
+}
+
+/// Each store has over 20 s of writes in its queue.
+#[test]
+fn overloaded_disks_cost_time_but_no_error_and_few_repeats() {
+    let farm = Farm::new(1, 5, &all_trios(5));
+    farm.script.edit(|map| map.level = Level::NEWEST);
+    let mounts = [0, 1, 2, 3, 4, HEAD.0].map(|node| farm.mount(NodeId(node)));
+    let faults = DiskFaults { latency: secs(4)..secs(5), ..DiskFaults::default() };
+    (0..5).for_each(|node| farm.world.set_disk_faults(NodeId(node), faults.clone()));
+    let puts = mounts.iter().flat_map(|mount| [CHUNK_MAX; 6].map(|len| mount.put(len)));
+    // Later, hedges may rightly go to the stores that have finished.
+    let count_images = async {
+        farm.world.sleep(PATIENCE).await;
+        farm.world.counters().requests[&PutChunk::METHOD]
+    };
+    let (outcomes, sent) = farm.world.block_on(join(join_all(puts), count_images));
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_err()).count(), 0);
+    assert_eq!(sent, 3 * 36);
+}
+
+#[test]
+fn a_store_that_answers_but_whose_disk_hangs_is_not_waited_for_without_end() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    farm.script.edit(|map| map.level = Level::NEWEST);
+    let mount = farm.mount(HEAD);
+    let faults = DiskFaults { latency: secs(500)..secs(501), ..DiskFaults::default() };
+    farm.world.set_disk_faults(NodeId(2), faults);
+    let times = mount.times(1, |_| assert_eq!(farm.world.block_on(mount.put(KIB)), Err(Errno::IO)));
+    assert!(times[0] < PATIENCE * 2, "{times:?}");
 }
 
 #[test]
