@@ -1,4 +1,4 @@
-# stores-4: a node that is away for nine minutes loses the replaced files that it has open (open)
+# stores-4: a node that is away for nine minutes loses the replaced files that it has open
 
 **Found by** an outside tester of stores and collection (a model).
 
@@ -8,6 +8,11 @@
 
 **Cause.** `reap_orphans` (`shard/src/leader/orphans.rs`) goes by `ORPHAN_GRACE` alone, though `possible_users` knows of the absent mount.
 
-**Not fixed yet.** The fix to try: wait much longer while a mount that did not leave is away and there is room.
+**Fix.** An orphan that was born before a mount was fenced is kept while that mount is away, and for four minutes after its return (`shard/src/leader/absentees.rs`).
+From level 8 the map says whether a mount left by its own wish, and such a one keeps nothing.
 
-**Test.** The simulator's `cluster`: `names::an_open_file_with_no_name_outlasts_a_long_absence_of_its_node`, which is expected to fail.
+**Limits.** Nobody can tell a sleeping mount from a dead one. So the wait ends after three days, or as soon as a disk is full.
+
+**Cost.** While a mounted node is dead and not drained, deleting older files frees no space until a disk is full.
+
+**Tests.** The simulator's `cluster`: `names::an_open_file_with_no_name_outlasts_a_long_absence_of_its_node`, which failed before, and `a_mount_that_has_left_keeps_no_orphan`.

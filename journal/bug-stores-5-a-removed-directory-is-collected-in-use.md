@@ -1,4 +1,4 @@
-# stores-5: a removed directory that is still in use gives `ESTALE` after ten minutes (open)
+# stores-5: a removed directory that is still in use gives `ESTALE` after ten minutes
 
 **Found by** an outside tester of stores and collection (a model).
 
@@ -8,6 +8,8 @@
 
 **Cause.** Keep-alives leave out directories (`fuse-coherence/src/node_id/pruning.rs`, used by the client's `send_keep_alives`), so the orphan is reaped.
 
-**Not fixed yet.** The fix to try: send keep-alives for removed directories that the kernel still has.
+**Fix.** Keep-alives name the directories that the kernel has, on every kernel, unless a token shows that they have a name.
 
-**Test.** It has none.
+**Cost.** A number for each such directory, every two minutes.
+
+**Test.** The real thing takes eleven minutes, so the suite has only a unit test of the rule: `a_directory_is_kept_alive_on_any_kernel`.

@@ -95,7 +95,7 @@ pub trait Kernel {
         Box::pin(ready(()))
     }
 
-    /// The files that it has, open or not. A program can hold one without opening it.
+    /// The files and directories that it has, open or not. A program can hold one without opening it.
     fn files(&self) -> Vec<Ino> {
         Vec::new()
     }

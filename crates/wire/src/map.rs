@@ -141,6 +141,9 @@ pub struct SessionInfo {
     pub expired_through: u32,
     /// The number of the latest of those expiries.
     pub expiry: u64,
+    /// The mount asked for that expiry, so it is not merely out of touch.
+    #[serde(with = "Since::<8>")]
+    pub has_left: bool,
 }
 
 /// Who is in a Raft group, and who should be.

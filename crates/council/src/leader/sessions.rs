@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 use baton_consensus::NotLeader;
 use baton_host::{Map, Set, Time};
 use baton_wire::{
-    NodeId, SessionId,
+    Level, NodeId, SessionId,
     council::{
         Announce, FindStraggler, IsOutOfTouch, Join, Joined, Leave, Renew, RenewWithWindow,
         Renewal, Revoke, Straggler,
@@ -143,8 +143,10 @@ impl Leader {
         }
         let is_transient =
             self.council.state().map().nodes.get(&node).is_some_and(|info| info.is_transient);
+        let level = self.council.state().map().level;
         self.commit(match is_transient {
             true => Command::SetStanding(node, Standing::Removed),
+            false if level >= Level(8) => Command::Leave(session),
             false => Command::Expire(vec![session]),
         })
         .await

@@ -30,7 +30,7 @@ fn post_notice(map: &mut ClusterMap) -> u64 {
 }
 
 fn replace_a(map: &mut ClusterMap) -> SessionId {
-    let info = SessionInfo { incarnation: 2, expired_through: 1, expiry: 1, revocations: 0 };
+    let info = SessionInfo { incarnation: 2, expired_through: 1, expiry: 1, ..Default::default() };
     map.apply(MapChange::Session(A.node, info));
     SessionId { incarnation: 2, ..A }
 }

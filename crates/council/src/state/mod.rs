@@ -94,6 +94,8 @@ pub enum Command {
         quota: Quota,
     },
     RemoveQuota(ProjectId),
+    /// As `Expire`, at the mount's own wish, from level 8.
+    Leave(SessionId),
 }
 
 /// One decision of the planner.
@@ -199,6 +201,7 @@ impl Writer<'_> {
             Command::Admit { endpoint, limits, nonce } => self.admit(endpoint, limits, nonce),
             Command::Forget(nodes) => nodes.into_iter().for_each(|node| self.forget(node)),
             Command::Join(node, join) => self.join(node, join),
+            Command::Leave(session) => self.end_session(session, true),
             Command::Expire(sessions) => sessions.into_iter().for_each(|each| self.expire(each)),
             Command::SettleExpiry(number) => self.settle_expiry(number),
             Command::Revoke(session) => self.revoke(session),

@@ -53,9 +53,18 @@ impl Writer<'_> {
     }
 
     pub(super) fn expire(&mut self, session: SessionId) {
+        self.end_session(session, false);
+    }
+
+    pub(super) fn end_session(&mut self, session: SessionId, has_left: bool) {
         if self.is_live(session) {
             let (expired_through, expiry) = (session.incarnation, self.map().expiry + 1);
-            let info = SessionInfo { expired_through, expiry, ..self.session_info(session.node) };
+            let info = SessionInfo {
+                expired_through,
+                expiry,
+                has_left,
+                ..self.session_info(session.node)
+            };
             self.change(MapChange::Session(session.node, info));
         }
     }

@@ -26,14 +26,10 @@ impl Caches {
         self.inodes.borrow().len()
     }
 
-    /// None on a kernel that cannot be asked to let go, which would keep their space for ever.
     pub fn files(&self) -> Vec<Ino> {
-        if !self.device.prune(&[]) {
-            return Vec::new();
-        }
-        let inodes = self.inodes.borrow();
-        let files = inodes.iter().filter(|(_, inode)| inode.told().kind != Kind::Dir);
-        files.map(|(ino, _)| *ino).collect()
+        let (inodes, can_prune) = (self.inodes.borrow(), self.device.prune(&[]));
+        let kept = inodes.iter().filter(|(_, inode)| is_kept_alive(inode.told().kind, can_prune));
+        kept.map(|(ino, _)| *ino).collect()
     }
 
     /// Gives those of these unlinked files that the kernel still has once it has been asked to let go.
@@ -76,5 +72,21 @@ impl Caches {
     fn start_pruning(&self, inos: &[Ino]) {
         let nodes: Vec<Node> = inos.iter().map(|ino| (*ino).into()).collect();
         drop(self.prune_threads.run(move |device| device.prune(&nodes)));
+    }
+}
+
+/// A kernel that cannot be asked to let go would keep files' space for ever. A removed directory has none.
+fn is_kept_alive(kind: Kind, can_prune: bool) -> bool {
+    can_prune || kind == Kind::Dir
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_is_kept_alive_on_any_kernel() {
+        assert!(is_kept_alive(Kind::Dir, true) && is_kept_alive(Kind::Dir, false));
+        assert!(is_kept_alive(Kind::File, true) && !is_kept_alive(Kind::File, false));
     }
 }

@@ -1,5 +1,6 @@
 //! A shard's leader for one term. All that it keeps is in memory, and ends with the term.
 
+mod absentees;
 mod accounts;
 mod activity;
 mod audit;

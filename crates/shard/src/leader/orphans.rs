@@ -2,6 +2,7 @@
 //!
 //! Opening a file tells the shard nothing, so only a census of all mounts can show that an orphan
 //! is unused. It is a short cut and no more: whenever anything is unclear, the grace period decides.
+//! While there is room, that does not end for what an absent mount may have open.
 //!
 //! Between a recovery and its repair nothing is reclaimed, since an inode with no links may have a name.
 
@@ -13,7 +14,7 @@ use baton_wire::{
 };
 use futures::future::join_all;
 
-use super::{Leader, chores::Lag};
+use super::{Leader, absentees::Absentees, chores::Lag};
 use crate::state::{Command, inode::Inode, reclaim::REAP_MAX};
 
 /// How long after its unlink a file is asked about. Most that are open the first time are closed
@@ -54,6 +55,7 @@ impl Suspects {
 impl Leader {
     pub(super) async fn reap_orphans(self: Rc<Self>) -> Result<(), Refusal> {
         let (mut lag, mut passed) = (Lag::new(ORPHAN_GRACE), Default::default());
+        let mut absentees = Absentees::default();
         loop {
             let through = lag.tick(&self).await;
             // Without a council no mount can send a keep-alive, so their silence shows nothing.
@@ -61,34 +63,50 @@ impl Leader {
                 lag = Lag::new(ORPHAN_GRACE);
                 continue;
             }
-            while !self.records().orphans((0, Ino(0)), through, 1).is_empty()
-                && !self.map.get().awaits_repair()
-            {
-                if self.records().keeping().latest > 0 && !self.fitness.room.may_grow(self.shard) {
-                    passed = self.reap_without_room(passed, through).await?;
-                    break;
-                }
-                let command = match self.fitness.room.batch(self.shard, REAP_MAX) {
-                    REAP_MAX => Command::Reap { through },
-                    few => Command::ReapSome {
-                        orphans: self.records().orphans((0, Ino(0)), through, few),
-                    },
-                };
-                self.propose(command).await?;
+            let (map, records) = (self.map.get(), self.records());
+            let may_grow = self.fitness.room.may_grow(self.shard);
+            let has_room = may_grow && !map.nodes.values().any(|it| it.is_serving() && it.full);
+            let born_from = absentees.review(&map, records, self.host().now());
+            let born_from = if has_room { born_from } else { 0 };
+            // The extents of an orphan that a snapshot has would only move, which takes room.
+            if !may_grow && records.keeping().latest > 0 {
+                passed = self.reap_all_but(|ino| records.has_past(ino), passed, through).await?;
+            } else if born_from > 0 {
+                // These have been discarded, and must not wait for a pass over all that are kept.
+                self.reap_through(0).await?;
+                let may_be_open = |ino: Ino| ino.index() < born_from;
+                passed = self.reap_all_but(may_be_open, passed, through).await?;
+            } else {
+                self.reap_through(through).await?;
             }
         }
     }
 
-    /// The extents of an orphan that a snapshot has would only move, which takes room. So this reaps
-    /// the others in one stretch of the queue, and says where the next begins.
-    async fn reap_without_room(
+    async fn reap_through(&self, through: u64) -> Result<(), Refusal> {
+        let due = |limit| self.records().orphans((0, Ino(0)), through, limit);
+        while !due(1).is_empty() && !self.map.get().awaits_repair() {
+            let command = match self.fitness.room.batch(self.shard, REAP_MAX) {
+                REAP_MAX => Command::Reap { through },
+                few => Command::ReapSome { orphans: due(few) },
+            };
+            self.propose(command).await?;
+        }
+        Ok(())
+    }
+
+    /// Reaps the others in one stretch of the queue, and says where the next begins.
+    async fn reap_all_but(
         &self,
+        is_kept: impl Fn(Ino) -> bool,
         after: (u64, Ino),
         through: u64,
     ) -> Result<(u64, Ino), Refusal> {
+        if self.map.get().awaits_repair() {
+            return Ok(after);
+        }
         let mut due = self.records().orphans(after, through, CRAMPED_BATCH);
         let next = due.get(CRAMPED_BATCH - 1).copied().unwrap_or_default();
-        due.retain(|(_, ino)| !self.records().has_past(*ino));
+        due.retain(|(_, ino)| !is_kept(*ino));
         for orphans in due.chunks(self.fitness.room.batch(self.shard, REAP_MAX)) {
             while orphans.iter().any(|orphan| self.records().is_queued(*orphan)) {
                 self.propose(Command::ReapSome { orphans: orphans.to_vec() }).await?;

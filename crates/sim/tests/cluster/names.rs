@@ -21,7 +21,6 @@ fn two_names_with_one_hash_can_share_a_directory() {
     });
 }
 
-/// An open bug: an orphan goes after its grace, though a mount that had it open has never left.
 #[test]
 fn an_open_file_with_no_name_outlasts_a_long_absence_of_its_node() {
     play_once(0, async |s| {
@@ -34,5 +33,18 @@ fn an_open_file_with_no_name_outlasts_a_long_absence_of_its_node() {
         s.world.heal();
         s.world.sleep(15 * SECOND).await;
         assert_eq!(s.a.read(handle, 0, 3).await, Ok(vec![1; 3]));
+        s.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        assert!(s.b.stat(ino).await.is_ok(), "it went before its first keep-alive");
+    });
+}
+
+#[test]
+fn a_mount_that_has_left_keeps_no_orphan() {
+    play_once(0, async |s| {
+        let ino = s.quiet_file("scene", big(1)).await;
+        s.a.stop().await;
+        s.b.remove(ROOT, &name("scene"), false).await.unwrap();
+        s.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        assert_eq!(s.b.get(ino).await, Err(baton_wire::Errno::STALE));
     });
 }
