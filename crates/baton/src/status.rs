@@ -240,6 +240,11 @@ fn advice(status: &Status) -> Vec<String> {
     let needed: Vec<_> =
         status.nodes.iter().filter(|node| status.needed_disks.contains(&node.node)).collect();
     let lines = [
+        about(
+            |node| node.lists_lost_changes,
+            "came back with changes that the cluster has LOST, since it went on without them. \
+             `lost-changes/` in the data directory lists the files. Check those, and then delete it.",
+        ),
         status.awaits_repair.then(|| {
             "Shards have been refounded. Run `baton fsck --repair`: until it has finished, deleting \
              files frees no space."
@@ -372,6 +377,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "read_only": node.info.limits.is_read_only,
             "standing": format!("{:?}", node.info.standing).to_lowercase(),
             "silent_seconds": node.info.silent.then_some(node.silent_for.as_secs()),
+            "lists_lost_changes": node.lists_lost_changes,
             "sick": node.is_sick,
             "full": node.info.full,
             "mounted": node.session.is_some(),

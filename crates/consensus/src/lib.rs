@@ -39,6 +39,7 @@ pub use config::Config;
 pub use groups::{Group, Groups};
 pub use health::Error;
 pub use membership::Members;
+pub use node::TERM_LEAP;
 pub use store::Room;
 pub use succession::{Proof, Succession};
 pub use table::Table;

@@ -24,6 +24,7 @@ use raft::{
 };
 
 pub(crate) use self::inbound::LostEntry;
+pub use self::probation::TERM_LEAP;
 use self::{
     elections::{ELECTION_TICKS, LOYAL_TICKS},
     pace::Pace,

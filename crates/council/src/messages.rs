@@ -104,6 +104,8 @@ pub struct Report {
     /// The replicas that do not vote yet, each with the nodes whose answers it is waiting for.
     /// `None` while the shard role has not spoken, and so vouches for none of its votes.
     pub on_probation: Option<Vec<(GroupId, Vec<NodeId>)>>,
+    #[serde(with = "baton_wire::Since::<8>")]
+    pub lists_lost_changes: bool,
 }
 call!(122, Council, Report => Led<Result<Briefing, Unwelcome>>);
 

@@ -59,7 +59,7 @@ impl MapWatch {
         self.0.map.borrow()
     }
 
-    pub(crate) fn rpc(&self) -> &Rpc {
+    pub fn rpc(&self) -> &Rpc {
         &self.0.rpc
     }
 

@@ -15,6 +15,7 @@
 
 mod fitness;
 mod leader;
+mod lost_changes;
 mod peer;
 mod replica;
 mod role;

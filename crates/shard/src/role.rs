@@ -29,6 +29,7 @@ use crate::{
     Config, Error,
     fitness::Fitness,
     leader::{Leader, Surroundings},
+    lost_changes::Witness,
     peer::{Finish, Inherit, Offer, Propose, Relayed, Resolve, Sight},
     replica::Replica,
     room::Room,
@@ -76,7 +77,11 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let _reporter = host.spawn_owned(role.clone().report_probation());
     role.serve_leaders();
     role.serve_members();
+    let mut witness = Witness::new(map.clone(), groups.clone());
     loop {
+        if let Err(error) = witness.list_losses().await {
+            return baton_consensus::Error::from(error).into();
+        }
         while role.refound_one().await.is_some() {}
         let changed = map.changed().wait();
         role.follow_map();
@@ -189,7 +194,10 @@ impl ShardRole {
         );
         self.route(move |f, s: &SumFiles| is(Role::Admin, f, s.shard), Leader::sum_files);
         self.route(move |f, e: &Explain| is(Role::Admin, f, e.ino.shard()), Leader::explain);
-        self.route(move |f, l: &Locate| is(Role::Admin, f, l.ino.shard()), Leader::locate);
+        let shard_of = move |from, Locate { ino, .. }: &_| {
+            is(Role::Admin, from, ino.shard()).or(is(Role::Shard, from, ino.shard()))
+        };
+        self.route(shard_of, Leader::locate);
         self.route(move |from, b: &GetBusy| is(Role::Admin, from, b.shard), Leader::busy);
         self.route(move |f, l: &ListChanged| is(Role::Admin, f, l.shard), Leader::list_changed);
         let shard_of = move |from, ask: &MakeClone| is(Role::Admin, from, ask.original.shard());

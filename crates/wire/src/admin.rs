@@ -95,7 +95,13 @@ pub struct NodeStatus {
     pub unverified: Option<Unverified>,
     pub stored: u64,
     pub free: u64,
+    /// Its data directory has something in [`LOST_CHANGES`].
+    #[serde(with = "Since::<8>")]
+    pub lists_lost_changes: bool,
 }
+
+/// Where a node lists the changes that it held, and that the cluster has gone on without.
+pub const LOST_CHANGES: &str = "lost-changes";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetMap;

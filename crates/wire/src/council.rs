@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Level, NodeId, OtherFormat, ReplicaId, SessionId, ShardId, TrioId, call, cast, map::MapUpdate,
-    timing::SCRUB_OVERDUE,
+    Level, NodeId, OtherFormat, ReplicaId, SessionId, ShardId, Since, TrioId, call, cast,
+    map::MapUpdate, timing::SCRUB_OVERDUE,
 };
 
 /// The reply to every call that only the council's leader can answer.
@@ -112,6 +112,9 @@ cast!(317, Forfeit);
 pub struct Announce {
     pub shard: ShardId,
     pub term: u64,
+    /// That of one of the term's first entries, which is committed.
+    #[serde(with = "Since::<8>")]
+    pub index: u64,
 }
 call!(103, Council, Announce => Led<Option<u64>>);
 

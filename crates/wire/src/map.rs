@@ -183,6 +183,16 @@ pub struct ShardInfo {
     pub leader: Option<NodeId>,
     /// Who should lead, to even out the load.
     pub preferred: Option<NodeId>,
+    /// The last few times that it went on without hearing from a voter, oldest first.
+    #[serde(with = "Since::<8>")]
+    pub leaps: Vec<Leap>,
+}
+
+/// A committed entry, after which the log has none of an earlier term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leap {
+    pub term: u64,
+    pub index: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

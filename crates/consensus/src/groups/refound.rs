@@ -30,9 +30,15 @@ impl<M: Machine> Groups<M> {
 
     /// Gives a fresh machine the state that the replica's whole log leads to. It changes nothing.
     pub fn foresee(&self, group: u32, machine: &M) {
-        if let Some(stored) = self.0.store.get(group).filter(|it| !it.is_hollow()) {
-            apply_rest(&stored.log.borrow(), &stored.table.scratch_copy(), machine);
-        }
+        self.final_table(group, machine);
+    }
+
+    /// A copy of the table that the replica's whole log leads to, and how far that is known to be committed.
+    pub fn final_table(&self, group: u32, machine: &M) -> Option<(Table, u64)> {
+        let stored = self.0.store.get(group).filter(|it| !it.is_hollow())?;
+        let (log, table) = (stored.log.borrow(), stored.table.scratch_copy());
+        apply_rest(&log, &table, machine);
+        Some((table, log.hard.commit))
     }
 
     /// Whether `me` has yet to be [refounded](Self::refound), before it is started.

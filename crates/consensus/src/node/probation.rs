@@ -40,7 +40,7 @@ use crate::{
 pub(crate) type Excuses = Box<dyn Fn(ReplicaId) -> bool>;
 
 /// More terms than any disk can have forgotten: it is days of elections, one after another.
-const TERM_LEAP: u64 = 1 << 20;
+pub const TERM_LEAP: u64 = 1 << 20;
 /// How long the last voter is waited for. No promise rests on this, but a machine that only boots
 /// slowly then saves the group from a third failure as well.
 const LAST_VOTER_PATIENCE: Duration = Duration::from_secs(60);

@@ -9,6 +9,7 @@ use baton_host::{Disk, Host};
 use baton_rpc::Seed;
 use baton_wire::{
     Level, Role,
+    admin::LOST_CHANGES,
     map::{ClusterMap, DiskState},
 };
 
@@ -259,12 +260,14 @@ impl Agent {
             }
             let mut space = disk.space()?;
             space.free = space.total.min(space.free + disk.reclaimable());
-            Ok::<_, io::Error>((present, space))
+            let has_lists = disk.list(LOST_CHANGES).is_ok_and(|names| !names.is_empty());
+            Ok::<_, io::Error>((present, space, has_lists))
         };
         self.vitals.expect_progress(Role::Council);
-        let (present, space) = self.host().blocking(survey).await?;
+        let (present, space, has_lists) = self.host().blocking(survey).await?;
         self.vitals.expect_progress(Role::Council);
         self.space.set(space);
+        self.lists_lost_changes.set(has_lists);
         let has_log = self.seat.borrow().as_ref().and_then(|seat| seat.replica_with_log());
         self.amend(|identity| {
             identity.stamp.count += 1;

@@ -103,6 +103,7 @@ struct Agent {
     /// What the shard role last said.
     on_probation: RefCell<Option<OnProbation>>,
     space: Cell<Space>,
+    lists_lost_changes: Cell<bool>,
     load: RefCell<Option<(StoreLoad, Time)>>,
     vitals: Vitals,
     failure: RefCell<Option<Error>>,
@@ -210,6 +211,7 @@ impl Agent {
             seat: RefCell::new(None),
             on_probation: RefCell::new(None),
             space: Cell::new(space),
+            lists_lost_changes: Cell::new(false),
             load: RefCell::new(None),
             vitals: Vitals::default(),
             failure: RefCell::new(None),

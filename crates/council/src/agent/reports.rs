@@ -171,6 +171,7 @@ impl Agent {
             copies: fresh.map(|(load, _)| load.copies.clone()),
             unverified: fresh.and_then(|(load, _)| load.unverified),
             on_probation: self.replicas_on_probation(),
+            lists_lost_changes: self.lists_lost_changes.get(),
         }
     }
 

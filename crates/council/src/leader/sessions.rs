@@ -153,7 +153,7 @@ impl Leader {
     }
 
     pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<Option<u64>> {
-        let Announce { shard, term } = announce;
+        let Announce { shard, term, .. } = announce;
         let latest = || self.council.state().map().shards.get(&shard).map(|info| info.term);
         // Only a deposed leader can be ignorant of a shard, and its "no" would be final.
         if latest().ok_or(NotLeader)? < term {

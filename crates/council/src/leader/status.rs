@@ -209,6 +209,7 @@ fn node_statuses(
             unverified: roster.last_report(node).and_then(|report| report.unverified),
             stored: stored.fold(0, u64::saturating_add),
             free: roster.last_report(node).map_or(0, |report| report.free),
+            lists_lost_changes: roster.last_report(node).is_some_and(|it| it.lists_lost_changes),
         };
         rows.insert(node, row);
     }

@@ -133,8 +133,11 @@ impl Model {
             let leader =
                 choices.find(|it| self.up.contains_key(it) && voters().any(|voter| voter == *it));
             if let Some(node) = leader.filter(|_| leader != info.leader) {
-                self.log(Command::Announce(node, Announce { shard, term: info.term + 1 }.into()))
-                    .unwrap();
+                self.log(Command::Announce(
+                    node,
+                    Announce { shard, term: info.term + 1, index: 1 }.into(),
+                ))
+                .unwrap();
             }
         }
     }

@@ -215,7 +215,7 @@ impl Writer<'_> {
             let (term, preferred) = (self.map().shards[&shard].term, nodes.first().copied());
             self.change(MapChange::Shard(
                 shard,
-                ShardInfo { seats, term, leader: None, preferred },
+                ShardInfo { seats, term, leader: None, preferred, leaps: Vec::new() },
             ));
         }
         self.suspect_snapshots();

@@ -33,6 +33,8 @@ pub struct Arrival {
 pub struct Announcement {
     pub shard: ShardId,
     pub term: u64,
+    #[serde(with = "baton_wire::Since::<8>")]
+    pub index: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -54,8 +56,8 @@ impl From<Join> for Arrival {
 }
 
 impl From<Announce> for Announcement {
-    fn from(Announce { shard, term }: Announce) -> Self {
-        Self { shard, term }
+    fn from(Announce { shard, term, index }: Announce) -> Self {
+        Self { shard, term, index }
     }
 }
 

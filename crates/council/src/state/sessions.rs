@@ -1,12 +1,15 @@
 //! Sessions and notices in the log.
 
+use baton_consensus::TERM_LEAP;
 use baton_wire::{
     NodeId, SessionId,
     council::Joined,
-    map::{MapChange, NodeInfo, SessionInfo, ShardInfo, Standing},
+    map::{Leap, MapChange, NodeInfo, SessionInfo, ShardInfo, Standing},
 };
 
 use super::{Announcement, Arrival, State, Writer};
+
+const LEAPS_MAX: usize = 8;
 
 impl State {
     /// The answer to a request to join, unless it is yet to be logged.
@@ -84,9 +87,15 @@ impl Writer<'_> {
         }
     }
 
-    pub(super) fn announce(&mut self, leader: NodeId, Announcement { shard, term }: Announcement) {
-        if let Some(info) = self.map().shards.get(&shard).filter(|info| info.term < term) {
-            let info = ShardInfo { term, leader: Some(leader), ..info.clone() };
+    pub(super) fn announce(&mut self, leader: NodeId, announcement: Announcement) {
+        let Announcement { shard, term, index } = announcement;
+        if let Some(old) = self.map().shards.get(&shard).filter(|info| info.term < term) {
+            let mut info = ShardInfo { term, leader: Some(leader), ..old.clone() };
+            // Below level 8 there is no index.
+            if term / TERM_LEAP > old.term / TERM_LEAP && index > 0 {
+                info.leaps.drain(..info.leaps.len().saturating_sub(LEAPS_MAX - 1));
+                info.leaps.push(Leap { term, index });
+            }
             self.change(MapChange::Shard(shard, info));
             self.mark_announced(shard);
         }

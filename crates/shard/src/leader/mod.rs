@@ -263,10 +263,11 @@ impl Leader {
     }
 
     async fn take_office(self: Rc<Self>) -> Result<(), Refusal> {
+        let index = self.group.applied();
         if self.shard == Ino::ROOT.shard() && self.records().inode(Ino::ROOT).is_none() {
             self.propose(Command::MakeRoot { now: self.host().wall_clock() }).await?;
         }
-        let announce = Announce { shard: self.shard, term: self.term };
+        let announce = Announce { shard: self.shard, term: self.term, index };
         if let Some(expiry) = self.map.council().call(&announce).await {
             self.know_expiry(expiry).await;
             self.check()?;

@@ -3,8 +3,9 @@
 use baton_sim::{Cluster, name};
 use baton_wire::{
     Call, NodeId, ShardId,
-    admin::{GetAwaited, Safety, SetStanding},
+    admin::{GetAwaited, LOST_CHANGES, Safety, SetStanding},
     council::WatchMap,
+    fs::Kind,
     map::Standing,
 };
 use baton_world::{Envelope, Verdict};
@@ -12,7 +13,7 @@ use futures::future::{join, join_all};
 
 use crate::{
     disk_changes::{expect_all_well, fill, tell},
-    script::{MILLI, MINUTE, ROOT, SECOND, big},
+    script::{MILLI, MINUTE, ROOT, SECOND, big, text},
 };
 
 /// The method of the call with which a node that has started asks the council about its disk.
@@ -85,6 +86,7 @@ fn going_on_without_one_node_loses_nothing_though_another_has_an_old_disk() {
             assert!(cluster.mount(cluster.add(None)).get(file).await.unwrap() == big(1));
             start(cluster, [1]);
             cluster.heal_and_check(2 * MINUTE).await.unwrap();
+            assert!(cluster.status().await.nodes.iter().all(|row| !row.lists_lost_changes));
         });
     }
 }
@@ -307,6 +309,52 @@ fn nodes_that_return_with_what_a_carry_on_gave_up_are_rebuilt() {
         start(cluster, [1, 2]);
         expect_all_well(cluster, &files).await;
     });
+}
+
+/// Nodes 0 to 2 save a file. After a blackout the first `old` of them have forgotten it, and the
+/// others are late. With a sixth node, their seats have gone by the time that they return.
+#[test]
+fn a_late_node_lists_the_saved_files_that_the_cluster_went_on_without() {
+    for (old, has_sixth) in [(2, false), (2, true), (1, false), (1, true)] {
+        tell(0, 5, async |cluster| {
+            let (world, mount) = (&cluster.world, cluster.mount(NodeId(2)));
+            let dir = mount.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+            mount.put(dir, &name("kept"), 0, text("kept")).await.unwrap();
+            world.sleep(5 * SECOND).await;
+            [3, 4].into_iter().for_each(|node| world.kill(NodeId(node)));
+            world.sleep(15 * SECOND).await;
+            let copies = Vec::from_iter((0..old).map(|node| world.snapshot(NodeId(node))));
+            mount.put(dir, &name("lost"), 0, text("lost")).await.unwrap();
+            cut_all_power(cluster);
+            (0..).zip(&copies).for_each(|(node, copy)| world.roll_back(NodeId(node), copy));
+            start(cluster, (0..old).chain(3..5));
+            if old == 1 {
+                cluster.carry_on(&[1, 2].map(NodeId)).await;
+            }
+            world.sleep(3 * MINUTE).await;
+            expect_service(cluster).await;
+            if has_sixth {
+                cluster.add(Some("rack-5".into()));
+                world.sleep(2 * MINUTE).await;
+            }
+            start(cluster, old..3);
+            world.sleep(MINUTE).await;
+
+            assert!(cluster.status().await.nodes[2].lists_lost_changes);
+            let mut lists = world.files(NodeId(2));
+            lists.retain(|(path, _)| path.starts_with(LOST_CHANGES));
+            let ([(path, size)], disk) = (&lists[..], world.disk(NodeId(2))) else {
+                panic!("{lists:?}")
+            };
+            let mut list = vec![0; *size as usize];
+            disk.read_device(path, &mut list, 0).unwrap();
+            let list = String::from_utf8(list).unwrap();
+            assert_eq!(Vec::from_iter(list.lines().skip(1)), ["./shot/", "./shot/lost"]);
+            disk.remove(path).unwrap();
+            world.sleep(30 * SECOND).await;
+            assert!(!cluster.status().await.nodes[2].lists_lost_changes);
+        });
+    }
 }
 
 #[test]

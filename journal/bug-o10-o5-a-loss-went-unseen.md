@@ -1,0 +1,19 @@
+# O10+, O5+: going on after a blackout lost saved changes in silence
+
+**Found by** a reviewer of the known bugs (a model), from the journal.
+
+**How it showed.** A group goes on [with four voters](bug-o10-a-blackout-with-one-machine-away.md) while two of their disks are old, or [with three](bug-o5-one-disk-after-a-carry-on.md) while one is. The absent node then has the only copy of some confirmed changes.
+
+**Cause of the silence.** A fork was noticed only if the returning replica ran, and met a leader whose log still reached back. Even then it was one line in a log. If its seat had gone, it was erased unread.
+
+**Fix.** Such a group leaps in its terms. From level 8 the map keeps the term and index of each shard's last eight leaps. Before a node starts or erases a replica, it checks whether that has entries of an earlier term from such an index on.
+If so it lists the inodes that they changed in `lost-changes/` (`shard/src/lost_changes.rs`), and `status` says so until the lists are deleted.
+
+A replica may not know that its last entries were committed. So those are listed too, under another heading, though with honest disks nobody was told of them.
+
+**Cost.** Two numbers in the map for each leap. A replica with such entries scans its inodes once.
+
+**What is left.** The loss itself. Waiting for all five voters by default would prevent O10+, which takes three failures, and bring back O10, which takes a blackout and one dead machine. It was not built.
+Nothing is salvaged, and the council's own lost entries are only logged. A node that was cut off and never stopped may get a snapshot before the map, and list nothing.
+
+**Test.** The simulator's `cluster`: `late_boots::a_late_node_lists_the_saved_files_that_the_cluster_went_on_without`.
