@@ -20,7 +20,7 @@ use baton_consensus::Groups;
 use baton_host::{Map, Set, Space, Time};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
-    Address, NodeId, Role, ShardId,
+    Address, Level, NodeId, Role, ShardId,
     map::{ClusterMap, Seats, VOTERS},
 };
 
@@ -115,7 +115,9 @@ impl Room {
             if !is_cramped {
                 self.cramped.borrow_mut().remove(&host.node());
             } else {
-                let is_exhausted = is_needed && free + ballast < room.working_space();
+                let is_exhausted = is_needed
+                    && host.level().get() >= Level(8)
+                    && free + ballast < room.working_space();
                 let word = Cramped { is_needed, is_exhausted };
                 let is_news = self.word_of(host.node()) != Some(word);
                 self.note(host.node(), word);

@@ -171,7 +171,8 @@ impl Agent {
             copies: fresh.map(|(load, _)| load.copies.clone()),
             unverified: fresh.and_then(|(load, _)| load.unverified),
             on_probation: self.replicas_on_probation(),
-            lists_lost_changes: self.lists_lost_changes.get(),
+            lists_lost_changes: self.lists_lost_changes.get()
+                && self.host().level().get() >= baton_wire::Level(8),
         }
     }
 

@@ -135,7 +135,7 @@ impl Model {
             if let Some(node) = leader.filter(|_| leader != info.leader) {
                 self.log(Command::Announce(
                     node,
-                    Announce { shard, term: info.term + 1, index: 1 }.into(),
+                    Announce { shard, term: info.term + 1, index: 0 }.into(),
                 ))
                 .unwrap();
             }

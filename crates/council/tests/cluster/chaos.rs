@@ -41,7 +41,7 @@ impl Run {
         let host = self.cluster.world.host(crate::harness::OUTSIDER, Role::Shard);
         host.clone().spawn(async move {
             for term in 1.. {
-                link.call(&Announce { shard: ShardId(0), term, index: 1 }).await.unwrap();
+                link.call(&Announce { shard: ShardId(0), term, index: 0 }).await.unwrap();
                 settled.set(term);
                 host.sleep(secs(0.3)).await;
             }

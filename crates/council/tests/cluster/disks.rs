@@ -143,7 +143,7 @@ fn after_a_power_cut_of_all_the_cluster_returns_unaided_or_with_seats_dead_when_
         let mut cluster = Cluster::start(seed, 6);
         cluster.world.run_for(cluster.world.rng().duration(secs(0.0)..secs(5.0)));
         assert!(
-            cluster.ask(Role::Shard, &Announce { shard: ShardId(1), term: 7, index: 1 }).is_some()
+            cluster.ask(Role::Shard, &Announce { shard: ShardId(1), term: 7, index: 0 }).is_some()
         );
         nodes(6).for_each(|node| cluster.world.power_cut(node));
         let returning = || nodes(6).skip(seed as usize % 3);

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, secs};
 const READER: NodeId = NodeId(6);
 
 fn announce(term: u64) -> Announce {
-    Announce { shard: ShardId(0), term, index: 1 }
+    Announce { shard: ShardId(0), term, index: 0 }
 }
 
 #[test]

@@ -42,7 +42,7 @@ use baton_consensus::Group;
 use baton_host::{Host, Map, Signal, Time, race};
 use baton_rpc::{MapWatch, Rpc, relay::Routes};
 use baton_wire::{
-    Ino, NodeId, SessionId, ShardId,
+    Ino, Level, NodeId, SessionId, ShardId,
     council::{Announce, FindStraggler},
     shard::{Header, Refusal},
     timing::HOLD,
@@ -263,7 +263,7 @@ impl Leader {
     }
 
     async fn take_office(self: Rc<Self>) -> Result<(), Refusal> {
-        let index = self.group.applied();
+        let index = if self.host().level().get() >= Level(8) { self.group.applied() } else { 0 };
         if self.shard == Ino::ROOT.shard() && self.records().inode(Ino::ROOT).is_none() {
             self.propose(Command::MakeRoot { now: self.host().wall_clock() }).await?;
         }

@@ -2,7 +2,7 @@
 //!
 //! Opening a file tells the shard nothing, so only a census of all mounts can show that an orphan
 //! is unused. It is a short cut and no more: whenever anything is unclear, the grace period decides.
-//! While there is room, that does not end for what an absent mount may have open.
+//! While there is room, that does not end for what an absent mount has said that it has.
 //!
 //! Between a recovery and its repair nothing is reclaimed, since an inode with no links may have a name.
 
@@ -30,13 +30,14 @@ const CRAMPED_BATCH: usize = 4096;
 /// The most inodes that one entry removes, so that it holds up other changes briefly.
 const DISCARD_BATCH: usize = 256;
 
-/// The files of the census under way.
+/// The files of the census under way, and what mounts have said of earlier ones.
 #[derive(Default)]
 pub struct Suspects {
     /// Nobody has been shown these since it began.
     unseen: RefCell<Set<Ino>>,
     /// Their removal is in the log, so showing them now would let an open succeed in vain.
     doomed: RefCell<Set<Ino>>,
+    pub absentees: RefCell<Absentees>,
 }
 
 impl Suspects {
@@ -55,7 +56,7 @@ impl Suspects {
 impl Leader {
     pub(super) async fn reap_orphans(self: Rc<Self>) -> Result<(), Refusal> {
         let (mut lag, mut passed) = (Lag::new(ORPHAN_GRACE), Default::default());
-        let mut absentees = Absentees::default();
+        let absentees = &self.suspects.absentees;
         loop {
             let through = lag.tick(&self).await;
             // Without a council no mount can send a keep-alive, so their silence shows nothing.
@@ -63,18 +64,17 @@ impl Leader {
                 lag = Lag::new(ORPHAN_GRACE);
                 continue;
             }
-            let (map, records) = (self.map.get(), self.records());
-            let may_grow = self.fitness.room.may_grow(self.shard);
-            let has_room = may_grow && !map.nodes.values().any(|it| it.is_serving() && it.full);
-            let born_from = absentees.review(&map, records, self.host().now());
-            let born_from = if has_room { born_from } else { 0 };
+            let (records, may_grow) = (self.records(), self.fitness.room.may_grow(self.shard));
+            let has_room =
+                may_grow && !self.map.get().nodes.values().any(|it| it.is_serving() && it.full);
+            let has_absentees = absentees.borrow_mut().review(&self.map.get(), self.host().now());
             // The extents of an orphan that a snapshot has would only move, which takes room.
             if !may_grow && records.keeping().latest > 0 {
                 passed = self.reap_all_but(|ino| records.has_past(ino), passed, through).await?;
-            } else if born_from > 0 {
+            } else if has_absentees && has_room {
                 // These have been discarded, and must not wait for a pass over all that are kept.
                 self.reap_through(0).await?;
-                let may_be_open = |ino: Ino| ino.index() < born_from;
+                let may_be_open = |ino| absentees.borrow().may_have(ino);
                 passed = self.reap_all_but(may_be_open, passed, through).await?;
             } else {
                 self.reap_through(through).await?;
@@ -158,7 +158,9 @@ impl Leader {
         self.suspects.unseen.replace(inos.iter().copied().collect());
         let ask = async |session: SessionId| {
             let census = Census { session, shard: self.shard, inos: inos.clone() };
-            self.rpc.call(session.node, &census, CENSUS_PATIENCE).await.ok().flatten()
+            let open = self.rpc.call(session.node, &census, CENSUS_PATIENCE).await.ok()??;
+            self.suspects.absentees.borrow_mut().note_in_use(session.node, &open);
+            Some(open)
         };
         let answers: Option<Vec<_>> =
             join_all(sessions.into_iter().map(ask)).await.into_iter().collect();

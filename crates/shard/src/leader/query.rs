@@ -45,7 +45,7 @@ impl Leader {
                     Err(errno) => Err(errno),
                 }
             }
-            Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
+            Query::KeepAlive { inos } => Ok(self.keep_alive(session, inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
             Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
             Query::Close { ino, seen } => Ok(self.close(session, ino, seen).await),
@@ -188,7 +188,8 @@ impl Leader {
         }))
     }
 
-    async fn keep_alive(&self, mut inos: Vec<Ino>) -> Result<Detail, Refusal> {
+    async fn keep_alive(&self, session: SessionId, mut inos: Vec<Ino>) -> Result<Detail, Refusal> {
+        self.suspects.absentees.borrow_mut().note_in_use(session.node, &inos);
         inos.retain(|ino| self.records().inode(*ino).is_some_and(|inode| inode.attr.nlink == 0));
         for batch in inos.chunks(self.fitness.room.batch(self.shard, usize::MAX)) {
             self.propose(Command::Spare { inos: batch.to_vec() }).await?;

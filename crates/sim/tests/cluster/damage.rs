@@ -384,7 +384,7 @@ fn a_council_leader_that_has_not_heard_of_a_shard_does_not_turn_it_away() {
         let from = baton_wire::Address { node: NodeId(99), role: baton_wire::Role::Shard };
         let rpc = baton_rpc::Rpc::new(world.host(from.node, from.role));
         let announce =
-            baton_wire::council::Announce { shard: baton_wire::ShardId(5), term: 2, index: 1 };
+            baton_wire::council::Announce { shard: baton_wire::ShardId(5), term: 2, index: 0 };
         assert!(rpc.call(old, &announce, SECOND).await.unwrap().is_err());
     });
 }

@@ -42,9 +42,36 @@ fn an_open_file_with_no_name_outlasts_a_long_absence_of_its_node() {
 fn a_mount_that_has_left_keeps_no_orphan() {
     play_once(0, async |s| {
         let ino = s.quiet_file("scene", big(1)).await;
-        s.a.stop().await;
+        s.a.open(ino, false).await.unwrap();
         s.b.remove(ROOT, &name("scene"), false).await.unwrap();
+        s.world.sleep(10 * SECOND).await;
+        s.a.stop().await;
         s.world.sleep(ORPHAN_GRACE + MINUTE).await;
         assert_eq!(s.b.get(ino).await, Err(baton_wire::Errno::STALE));
+    });
+}
+
+#[test]
+fn an_open_file_outlasts_an_absence_during_which_it_is_unlinked() {
+    unlink_during_an_absence(3 * MINUTE);
+}
+
+/// An open bug: no keep-alive has named the file yet.
+#[test]
+fn a_file_that_was_opened_just_before_an_absence_outlasts_it() {
+    unlink_during_an_absence(SECOND);
+}
+
+fn unlink_during_an_absence(open_for: std::time::Duration) {
+    play_once(0, async |s| {
+        let ino = s.quiet_file("scene", big(1)).await;
+        let handle = s.a.open(ino, false).await.unwrap();
+        s.world.sleep(open_for).await;
+        s.world.isolate(&[A]);
+        s.b.remove(ROOT, &name("scene"), false).await.unwrap();
+        s.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        s.world.heal();
+        s.world.sleep(15 * SECOND).await;
+        assert_eq!(s.a.read(handle, 0, 3).await, Ok(vec![1; 3]));
     });
 }

@@ -94,7 +94,7 @@ fn a_mount_cannot_administer_or_speak_for_a_shard() {
         assert!(council_refuses(&thief, SetRebuildCap { bytes_per_second: Some(1) }).await);
         let standing = Standing::Maintenance;
         assert!(council_refuses(&thief, SetStanding { node: NodeId(0), standing }).await);
-        assert!(council_refuses(&thief, Announce { shard, term: 1 << 40, index: 1 }).await);
+        assert!(council_refuses(&thief, Announce { shard, term: 1 << 40, index: 0 }).await);
         assert!(council_refuses(&thief, Revoke { session, nonce: 1 }).await);
         assert!(is_refused(&thief, Scan { shard, from: Default::default() }).await);
         assert!(ask_all(&thief, &ListChunks { trio, epoch: None, after: None }).await.is_empty());
@@ -119,7 +119,7 @@ fn the_council_tells_a_removed_node_nothing_but_that() {
 
         let (session, thief) = (session_of(stage, A).await, steal(stage, node, Role::Shard));
         let shard = ROOT.shard();
-        assert!(council_refuses(&thief, Announce { shard, term: 1 << 40, index: 1 }).await);
+        assert!(council_refuses(&thief, Announce { shard, term: 1 << 40, index: 0 }).await);
         assert!(council_refuses(&thief, Revoke { session, nonce: 1 }).await);
         assert!(council_refuses(&thief, NeedTrio { avoid: Vec::new(), have: 0 }).await);
         assert!(stage.map().await.shards[&shard].term < 1 << 40);
