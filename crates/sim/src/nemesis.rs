@@ -12,6 +12,7 @@ mod disks;
 mod mishaps;
 mod operators;
 mod releases;
+mod strain;
 mod syncs;
 mod turnover;
 mod upgrade;
@@ -172,6 +173,7 @@ impl Nemesis {
             Trouble::Failures => Some(self.failures().await),
             Trouble::Nuisance => Some(self.nuisance().await?),
             Trouble::Churn => Some(self.churn().await),
+            Trouble::Strain => Some(self.strain().await),
             Trouble::Chaos => {
                 self.chaos().await;
                 None

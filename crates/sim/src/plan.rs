@@ -22,6 +22,8 @@ pub struct Plan {
     pub tuning: Tuning,
     /// An operator takes, reads and deletes snapshots throughout.
     pub has_snapshots: bool,
+    /// The storage nodes are dealt out to this many.
+    pub racks: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +62,8 @@ pub enum Trouble {
     Turnover,
     /// Three or more disks are destroyed, and an operator recovers. What a survivor had may not be lost.
     Disaster,
+    /// Racks are uneven, nodes are in maintenance, and then nodes die or disks are slow. The others must carry on.
+    Strain,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -86,6 +90,8 @@ pub const NEW_RELEASES: Range<u64> = 23_000_000_000..24_000_000_000;
 pub const TURNOVERS: Range<u64> = 29_000_000_000..30_000_000_000;
 /// The seeds that stand for [`Trouble::Disaster`].
 pub const DISASTERS: Range<u64> = 31_000_000_000..32_000_000_000;
+/// The seeds that stand for [`Trouble::Strain`].
+pub const STRAINS: Range<u64> = 37_000_000_000..38_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -106,6 +112,7 @@ impl Plan {
             _ if NEW_RELEASES.contains(&seed) => Trouble::NewRelease,
             _ if TURNOVERS.contains(&seed) => Trouble::Turnover,
             _ if DISASTERS.contains(&seed) => Trouble::Disaster,
+            _ if STRAINS.contains(&seed) => Trouble::Strain,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -120,7 +127,7 @@ impl Plan {
         let cramped = if trouble == Trouble::BadSyncs { 0.8 } else { 0.5 };
         let slowness = match trouble {
             Trouble::Churn | Trouble::Absence | Trouble::Operation => 8,
-            Trouble::Attrition | Trouble::BadSyncs | Trouble::Blackout => 3,
+            Trouble::Attrition | Trouble::BadSyncs | Trouble::Blackout | Trouble::Strain => 3,
             _ => 1,
         };
         // A disaster brings its own work, since it undoes what the usual checkers rely on.
@@ -146,6 +153,7 @@ impl Plan {
             // Cramped limits make calls fail, which not every trouble allows.
             tuning: if rng.chance(cramped) && may_fail { Tuning::Cramped } else { Tuning::Shipped },
             has_snapshots: rng.chance(0.4) && has_jobs,
+            racks: if trouble == Trouble::Strain { rng.pick(&[2, 3, 3, 3, 4]) } else { u32::MAX },
         }
     }
 }

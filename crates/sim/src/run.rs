@@ -38,7 +38,7 @@ pub struct Report {
 type Workloads = Vec<Rc<dyn Workload>>;
 
 pub fn run(plan: &Plan) -> Report {
-    let racks = (0..plan.storage_nodes).map(|node| format!("rack-{node}")).collect();
+    let racks = (0..plan.storage_nodes).map(|node| format!("rack-{}", node % plan.racks)).collect();
     let cluster = Cluster::found(plan.seed, racks, plan.tuning);
     (0..plan.workstations).for_each(|_| _ = cluster.add(None));
     let (world, pace) = (cluster.world.clone(), Rc::new(Pace::new(plan.idle)));

@@ -2,7 +2,7 @@
 
 use baton_sim::{
     ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, DISASTERS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan,
-    TURMOILS, TURNOVERS, UPGRADES, UPHEAVALS, run,
+    STRAINS, TURMOILS, TURNOVERS, UPGRADES, UPHEAVALS, run,
 };
 use baton_testkit::seed;
 
@@ -62,6 +62,11 @@ fn some_blackouts_pass() {
 #[test]
 fn some_operations_pass() {
     pass(OPERATIONS.take(16));
+}
+
+#[test]
+fn some_strains_pass() {
+    pass(STRAINS.take(16));
 }
 
 #[test]
