@@ -30,6 +30,15 @@ A first form of the second raced a real server for 30 s, passed without the fix,
 **What its tester (a model) found.**
 
 - rights-2, a regression: with nobody locking, 1 to 3% of fetches beside a save were refused, for the mount's own lock. Tests for locks, and the mount's other such locks, now wait those out.
-  `samba_finds_no_lock_where_nobody_has_taken_one` failed before. A program's `F_SETLK` can still meet one.
-- rights-1, open: a fetch of 1 MiB can still get half of a locked update, and one that is 8 KiB shorter cannot. The kernel splits a larger read, and each part is checked alone.
-  The fix to try is one version and one test for all the parts of a call, as appends have one token. It has no test.
+  `samba_finds_no_lock_where_nobody_has_taken_one` failed before.
+- rights-1: a fetch of 1 MiB could still get half of a locked update, and one that is 8 KiB shorter could not. The kernel splits a larger read, and each part was checked alone.
+  The mount now finds the whole `pread` in `/proc`, reads and checks all of it at the first request, and answers the others from that. Failing a later part would not do: the kernel would return a short count, and no error.
+  A lower `smb2 max read` would only split the fetch into more reads. It costs one more read of `/proc` for each request, and a copy of each large read. A reload between two parts still splits the read.
+  `samba_does_not_get_half_of_a_locked_update_in_one_large_read` failed before.
+
+**What a tester of jobs (a model) found.**
+
+- jobs-3: a reload between Samba's test and its read turned the check off. A new daemon now turns it on if Samba has any file open. `samba_does_not_read_a_locked_range_though_its_node_was_reloaded_after_its_test` failed before.
+- jobs-5, a regression: a file's only locker got `EAGAIN` from 2% of its calls, for the mount's own lock. A refused `F_SETLK` now tests what is in the way, and tries again unless that is a program's. That is one more query for each refusal.
+  `a_files_only_locker_is_not_refused_for_what_samba_does` failed before.
+- By reading: a client with locks of its own had its second read made unchecked. It now gets 16 checked tries first. That has no test.

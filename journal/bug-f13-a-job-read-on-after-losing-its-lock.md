@@ -21,9 +21,21 @@ The tester of the fix found that this still befell readers that were hidden from
 known to descend from the job (`holders::a_hidden_program_that_began_after_such_a_job_can_still_read`). That tester measured about 5 ms an open while a lost lock is open, and 45 ms for a process with 5,000 descriptors.
 The next tester found that this let a hidden orphan read the locked file itself, so for that file a hidden process is still a bar.
 
-**Still open,** with an expected failure for each of the first two.
+## F13+: files that were open, `stat` and listings
 
-- The job can read on through a descriptor or mapping of another file that it opened before the loss, and can `stat` and list. The kernel serves those from caches that all programs share, and does not ask the daemon.
+A review of the departures (a model) pointed out that the [gate](a-gate-instead-of-false-sizes.md) is told who reads, even from the page cache.
+
+**Fix.** While a lost lock is open, no attributes get a lifetime. So each `read`, walk and `stat` comes to the daemon, which refuses the job's, and its listings too.
+A splice asks for none, and is refused at a [second gate](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md). The root's own attributes are exempt, for `df` and `umount`.
+
+**Cost.** None until a lock is lost. Then every read, `stat` and step of a walk on that node is a request, until the job closes the descriptor. Each thread is looked up in `/proc` once. That was not timed.
+
+**Tests.** `holders::a_job_that_has_lost_a_lock_cannot_read_another_file_that_it_had_open` and `a_job_that_has_lost_a_lock_can_neither_list_nor_examine_what_others_keep_cached`. Both failed before.
+
+**Still open.**
+
+- The job can load from a mapping of another file that it opened before the loss. That passes no gate.
+- It can learn that a name in the root directory does not exist.
 - A job outside the daemon's pid namespace can open other files than the locked one. The daemon cannot tell it from other programs there.
 - An orphan that has closed the descriptor can open any file, if its birth was not reported.
 

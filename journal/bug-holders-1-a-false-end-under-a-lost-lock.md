@@ -8,16 +8,17 @@ Reading an empty lock file, which the manual advises as a test of the lock, gave
 **Cause.** Only `READ` checked the handle, and a call at or beyond the kernel's size sends none.
 
 **Fix.** While a file has a fenced reader its attributes get no lifetime, and a `GETATTR` for a read through that handle fails.
-`sendfile` asks for no attributes. So the gate stays shut while a file that was not empty is open under a lost lock, and refuses splices from that file.
+`sendfile` asks for no attributes. So the job is refused at a [second gate](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md), on the files that were open at the loss.
 
 | Option for `sendfile` | Why not |
 |---|---|
 | A mark on that one file | A group's ignore masks are merged, so the open gate's would silence it. |
-| A second `fanotify` group | It needs its own taker and handover, and a machine has only 128. |
+| Keep the whole gate shut | That was built first, and gave other programs errors. |
 | Keep the kernel's size high | Other programs' `stat` sets it. |
 
-**What is left,** by reading: a splice through `io_uring`, whose call `/proc` does not show; and a file that the next holder has emptied, if this node is then reloaded.
+A first form shut the gate only for a file that had not been empty, and refused calls that `/proc` showed to be splices. It missed `io_uring`, and a file that the next holder had emptied before a reload.
+The gate now goes by the caller alone. `holders::a_job_that_has_lost_a_lock_is_not_shown_the_end_of_an_emptied_file_after_a_reload` failed with the first form. A ring's splice has no test.
 
-**Cost.** None until a lock is lost. Then every read on that node passes the gate, until the job closes the descriptor. That was not timed.
+**Cost.** None until a lock is lost. Then every read of those files passes that gate, until the job closes the descriptor. That was not timed.
 
 **Test.** `handles::a_reader_that_has_lost_its_lock_is_not_given_the_next_holders_end_of_file` in `fencing` got 0 from both calls before. The tester's three cases pass.

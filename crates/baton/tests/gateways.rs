@@ -138,6 +138,63 @@ os.ftruncate(own, 1); assert os.pread(own, 2, 0) == b"b"'
     "#);
 }
 
+/// The kernel splits such a read into many requests.
+#[test]
+fn samba_does_not_get_half_of_a_locked_update_in_one_large_read() {
+    Cluster::up().sh(r#"
+        head -c 8M /dev/urandom >scene; printf a | dd of=scene conv=notrunc; printf a >>scene; cp scene mnt/1
+        python3 -c 'import errno, fcntl, os, struct, time
+first = open("scene", "rb").read()
+if (updater := os.fork()) == 0:
+    scene = os.open("mnt/2/scene", os.O_WRONLY)
+    for round in range(200):
+        fcntl.lockf(scene, fcntl.LOCK_EX)
+        for at in 0, len(first) - 1: os.pwrite(scene, bytes([round]), at)
+        fcntl.lockf(scene, fcntl.LOCK_UN); time.sleep(round % 10 / 200)
+    os._exit(0)
+with open("/proc/self/comm", "w") as name: name.write("smbd")
+scene = os.open("mnt/0/scene", os.O_RDONLY)
+fcntl.fcntl(scene, fcntl.F_OFD_GETLK, struct.pack("hhqqq", fcntl.F_RDLCK, 0, 0, 0, 0))
+def fetch():
+    got = os.pread(scene, 9 << 20, 0); assert got[0] == got[-1], "torn"; assert got[1:-1] == first[1:-1]
+while not (ended := os.waitpid(updater, os.WNOHANG))[0]:
+    try: fetch()
+    except OSError as error: assert error.errno == errno.ETXTBSY, error
+assert ended[1] == 0; fetch()'
+    "#);
+}
+
+#[test]
+fn samba_does_not_read_a_locked_range_though_its_node_was_reloaded_after_its_test() {
+    Cluster::up().sh(r#"
+        echo -n aa >mnt/1/scene
+        python3 -c 'import errno, fcntl, os, struct
+with open("/proc/self/comm", "w") as name: name.write("smbd")
+served, updated = os.open("mnt/0/scene", os.O_RDONLY), os.open("mnt/2/scene", os.O_WRONLY)
+fcntl.fcntl(served, fcntl.F_OFD_GETLK, struct.pack("hhqqq", fcntl.F_RDLCK, 0, 0, 0, 0))
+assert os.system("baton dev reload . 0") == 0
+fcntl.lockf(updated, fcntl.LOCK_EX); os.pwrite(updated, b"b", 0)
+try: assert False, os.pread(served, 2, 0)
+except OSError as error: assert error.errno == errno.ETXTBSY, error'
+    "#);
+}
+
+#[test]
+fn a_files_only_locker_is_not_refused_for_what_samba_does() {
+    Cluster::up().sh(r#"
+        python3 -c 'import contextlib, fcntl, os, time
+saver = os.fork(); scene = os.open(f"mnt/{int(saver > 0)}/scene", os.O_RDWR | os.O_CREAT)
+if saver == 0:
+    with open("/proc/self/comm", "w") as name: name.write("smbd")
+    for _ in range(200):
+        os.pwrite(scene, b"scene", 0); os.fsync(scene)
+        with contextlib.suppress(OSError): os.ftruncate(scene, 0)
+    os._exit(0)
+while not os.waitpid(saver, os.WNOHANG)[0]:
+    fcntl.lockf(scene, fcntl.LOCK_EX | fcntl.LOCK_NB); fcntl.lockf(scene, fcntl.LOCK_UN); time.sleep(.005)'
+    "#);
+}
+
 #[test]
 fn samba_finds_no_lock_where_nobody_has_taken_one() {
     Cluster::up().sh(r#"

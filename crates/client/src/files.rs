@@ -52,6 +52,7 @@ pub(crate) struct Files {
     pub(crate) losses: Losses,
     /// The handles through which a lock had been taken that was then lost.
     pub(crate) lost_locks: Map<Handle, Ino>,
+    sessions_ended: u64,
 }
 
 /// What all of this mount's handles on one inode share.
@@ -287,6 +288,7 @@ impl Files {
     /// `was_saved` at a handover, and no lock is lost: one file's lock may guard any other file.
     /// Gives the files that have lost buffered writes.
     pub(crate) fn fence(&mut self, was_saved: bool) -> Vec<Ino> {
+        self.sessions_ended += 1;
         let is_harmless = was_saved && self.all().iter().all(|file| file.locks.borrow().is_empty());
         for (handle, open) in &self.handles {
             let was_locked = !open.file.locks.borrow().is_empty();
@@ -385,6 +387,11 @@ impl Client {
     /// The handles through which a lock had been taken that was then lost, and their files.
     pub fn lost_locks(&self) -> Ref<'_, Map<Handle, Ino>> {
         Ref::map(self.0.files.borrow(), |files| &files.lost_locks)
+    }
+
+    /// No lock is lost while this stays the same.
+    pub fn sessions_ended(&self) -> u64 {
+        self.0.files.borrow().sessions_ended
     }
 
     /// Whether some program may believe that it has a lock on the file, rightly or not.

@@ -9,7 +9,7 @@ mod writers;
 use std::ops::Range;
 
 use baton_fuse_proto::request::UNKNOWN_THREAD;
-use baton_host::{Map, Set, Time};
+use baton_host::{Map, Time};
 use baton_wire::Ino;
 
 use self::writers::Writers;
@@ -18,6 +18,7 @@ use crate::{Caches, Inode, Tick, shared::table::Uses};
 #[derive(Default)]
 pub struct Doubts {
     files: Map<Ino, Doubt>,
+    side_gate: Option<u64>,
     /// When other nodes stop waiting for us. It stands until no file is doubted.
     due: Option<Time>,
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
@@ -29,8 +30,6 @@ pub struct Doubts {
     writers: Map<Ino, Writers>,
     /// For each thread that has been answered since a file was doubted, the least that its size was then.
     callers: Map<Ino, Map<u32, u64>>,
-    /// The files for whose sake the gate stays shut after their doubts have ended.
-    guarded: Set<Ino>,
     /// Until then other nodes were bound to wait for the last daemon.
     pub(crate) inherited_until: Time,
 }
@@ -49,7 +48,24 @@ impl Caches {
         if !self.is_in_touch() {
             self.doubt_open_files(|_| true);
         }
+        // A lost lock is known before the next session's first window.
+        self.guard_lost_locks();
         self.watch.borrow().renewed(until);
+    }
+
+    /// A second gate watches the files that were open when so many sessions had ended, or none does.
+    pub fn note_side_gate(&self, sessions_ended: Option<u64>) {
+        self.doubts.borrow_mut().side_gate = sessions_ended;
+        self.guard_lost_locks();
+    }
+
+    pub fn is_side_gate_up(&self) -> bool {
+        self.doubts.borrow().side_gate == Some(self.client.sessions_ended())
+    }
+
+    fn guard_lost_locks(&self) {
+        let is_needed = !self.client.lost_locks().is_empty() && !self.is_side_gate_up();
+        self.watch.borrow().keep_gate_shut(is_needed);
     }
 
     /// No leader may be refreshing these files any more. It goes on without us when the present window
@@ -82,22 +98,6 @@ impl Caches {
             doubts.due = doubts.due.min(Some(self.host.now()));
             self.watch.borrow().doubt_from(doubts.due);
         }
-    }
-
-    /// Keeps the gate shut for a doubted file whose reader has lost its lock. The next holder may shorten the file,
-    /// and a `sendfile` at that end would ask nothing. A file that was empty has no earlier end.
-    pub fn guard_end(&self, ino: Ino) {
-        let mut doubts = self.doubts.borrow_mut();
-        if doubts.files.get(&ino).is_some_and(|doubt| doubt.sizes.1 > 0) {
-            doubts.guarded.insert(ino);
-            self.watch.borrow().keep_gate_shut(true);
-        }
-    }
-
-    pub fn guard_only(&self, needs_it: impl Fn(Ino) -> bool) {
-        let guarded = &mut self.doubts.borrow_mut().guarded;
-        guarded.retain(|ino| needs_it(*ino));
-        self.watch.borrow().keep_gate_shut(!guarded.is_empty());
     }
 
     /// Call it before a file's attributes are told for the first time after a crash. Until then the kernel has the

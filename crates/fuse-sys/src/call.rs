@@ -159,6 +159,12 @@ impl Call {
         Some(fd as RawFd)
     }
 
+    /// The bytes that a `pread` asks for.
+    pub fn as_positioned_read(self) -> Option<std::ops::Range<u64>> {
+        let Self(number, [_, _, count, offset, ..]) = self;
+        (number == libc::SYS_pread64).then_some(offset..offset.checked_add(count)?)
+    }
+
     pub fn is_truncation_to(self, size: u64) -> bool {
         self.0 == libc::SYS_ftruncate && self.1[1] == size
     }

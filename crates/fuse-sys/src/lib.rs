@@ -30,6 +30,7 @@ pub mod shelf;
 pub mod shortage;
 pub mod sleeve;
 pub mod stack;
+pub mod survey;
 pub mod symbols;
 pub mod tails;
 pub mod witness;

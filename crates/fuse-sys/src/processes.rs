@@ -117,6 +117,16 @@ pub fn user_of(process: u32) -> io::Result<u32> {
     status_number(process, "Uid:")
 }
 
+/// This waits for nobody.
+pub fn parent_of(process: u32) -> io::Result<u32> {
+    status_number(process, "PPid:")
+}
+
+/// What tells a thread from a later one with its number. It can change needlessly, but waits for nobody.
+pub fn identity_of(thread: u32) -> Option<u64> {
+    rustix::fs::stat(format!("/proc/{thread}")).ok().map(|status| status.st_ino)
+}
+
 pub fn all() -> io::Result<Vec<u32>> {
     numbers_in("/proc")
 }
@@ -126,7 +136,7 @@ pub fn lineage(thread: u32) -> io::Result<Vec<u32>> {
     let walk = || {
         let mut line = vec![process_of(thread)?];
         while line.len() < ANCESTORS_MAX {
-            match status_number(line[line.len() - 1], "PPid:")? {
+            match parent_of(line[line.len() - 1])? {
                 0 => return Ok(line),
                 parent => line.push(parent),
             }

@@ -159,13 +159,15 @@ impl DeadLocks {
     }
 
     pub fn include(&self, file: FileId) -> bool {
-        (!self.is_complete || self.claims.iter().any(|it| it.ino == file.ino))
+        file.connection == self.mount.connection
+            && (!self.is_complete || self.claims.iter().any(|it| it.ino == file.ino))
             && self.mount.has(file)
     }
 
-    /// Just the one lock.
-    pub fn only(&self, claim: Claim) -> Self {
-        Self { mount: self.mount, claims: Set::from_iter([claim]), is_complete: true }
+    /// Just the locks of that claim's job.
+    pub fn of_job(&self, claim: &Claim) -> Self {
+        let claims = self.claims.iter().copied().filter(|it| it.job == claim.job).collect();
+        Self { mount: self.mount, claims, is_complete: true }
     }
 
     fn may_be_believed_in(self) -> bool {
@@ -191,6 +193,7 @@ impl DeadLocks {
         if self.has_unseen_holder() {
             return true;
         }
+        let jobs = Claim::one_for_each_job(&self.claims);
         let holds = |process| match processes::descriptors(process) {
             Ok(descriptors) => {
                 descriptors.iter().any(|it| self.include(it.file))
@@ -199,7 +202,7 @@ impl DeadLocks {
                         .any(|it| self.include(it))
             }
             Err(error) if processes::is_refusal(&error) => {
-                self.claims.iter().any(|claim| claim.may_be_kept_by(process))
+                jobs.iter().any(|claim| claim.may_be_kept_by(process))
             }
             Err(_) => true,
         };

@@ -151,6 +151,18 @@ impl Pedigree {
         true
     }
 
+    /// The same for a process that cannot be looked at, and so with more doubt. It waits for nobody.
+    pub fn may_lead_to_stuck(&self, ancestor: u32) -> bool {
+        let above = iter::successors(Some(ancestor), |it| processes::parent_of(*it).ok());
+        let known = above.take(WALK_TRIES).find_map(|it| lock(&RECORD).childless_until(it));
+        let is_in_doubt = |birth: &Birth| match birth.witness {
+            Witness::Creator => birth.parent.is_none(),
+            Witness::Parent => birth.parent.is_none() || Group::of(ancestor).may_have(self.0.pid),
+            Witness::None => true,
+        };
+        self.line().any(|it| it.pid == ancestor || it.at >= known.unwrap_or(0) && is_in_doubt(it))
+    }
+
     fn line(&self) -> impl Iterator<Item = &Birth> {
         iter::successors(Some(&*self.0), |birth| birth.parent.as_deref())
     }

@@ -84,10 +84,12 @@ pub struct Filesystem {
     lock_ranges: RefCell<Map<u64, (u64, u64)>>,
     page_reads: locks::PageReads,
     serves_samba: Cell<bool>,
+    samba_reads: RefCell<samba::Reads>,
     uses: programs::Uses,
     catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
+    side_gate: gate::SideGate,
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
@@ -144,9 +146,11 @@ impl Filesystem {
             lock_ranges: RefCell::default(),
             page_reads,
             serves_samba: Cell::new(false),
+            samba_reads: RefCell::default(),
             uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,
+            side_gate: Default::default(),
             movers: Rc::default(),
             turns: turns::Turns::default(),
             open_paths: open_paths::OpenPaths::default(),
@@ -203,6 +207,7 @@ impl Filesystem {
         self.review_debts();
         self.barriers.review();
         self.files.replace(from.files);
+        self.note_inherited_openers();
         self.listings.replace(from.listings);
         self.lock_ranges.replace(from.lock_ranges);
     }
@@ -226,7 +231,6 @@ impl Filesystem {
                     filesystem.let_go_of_gate_if_detached();
                 }
                 caches.tidy();
-                caches.guard_only(|ino| filesystem.is_read_under_lost_lock(ino));
                 filesystem.tend_witness().await;
                 filesystem.forget_held_pages();
                 filesystem.forget_closed_paths();
@@ -241,6 +245,7 @@ impl Filesystem {
                 filesystem.review_debts();
                 filesystem.review_locked_handles();
                 let is_open = |handle| filesystem.files.borrow().contains_key(&handle);
+                filesystem.samba_reads.borrow_mut().retain(|(handle, _), _| is_open(*handle));
                 filesystem.holders.review(&filesystem.client, is_open);
             }
         })

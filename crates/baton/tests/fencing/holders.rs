@@ -144,7 +144,6 @@ fn an_open_that_was_queued_during_a_pause_is_refused_to_the_old_holder_alone() {
     assert!(other.has_succeeded());
 }
 
-/// Open: the kernel serves cached pages to any descriptor, and does not ask the daemon.
 #[test]
 fn a_job_that_has_lost_a_lock_cannot_read_another_file_that_it_had_open() {
     let farm = farm_with_list();
@@ -153,6 +152,53 @@ fn a_job_that_has_lost_a_lock_cannot_read_another_file_that_it_had_open() {
     end_lease(&farm);
     farm.run("flock mnt/1/lock sh -c 'echo half > mnt/1/list'; cat mnt/0/list");
     assert!(!old.can("grep -q half <&8"));
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_can_neither_list_nor_examine_what_others_keep_cached() {
+    let farm = farm_with_list();
+    farm.run("mkdir mnt/1/shot; touch mnt/1/shot/frame");
+    let (mut old, mut other) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    end_lease(&farm);
+    for look in [
+        "test -s $tree/list",
+        "test -e $tree/shot/frame",
+        "compgen -G $tree/shot/\\*",
+        "compgen -G $tree/\\*",
+    ] {
+        assert!(other.can(&format!("for _ in {{1..100}}; do {look}; done >/dev/null")));
+        assert!(!old.can(&format!("{look} >/dev/null")), "{look}");
+    }
+    assert!(old.can("exec 9<&-; ls -lR $tree >/dev/null"));
+}
+
+/// A splice at the end of a file asks for neither pages nor attributes.
+#[test]
+fn a_job_that_has_lost_a_lock_is_not_shown_the_end_of_an_emptied_file_after_a_reload() {
+    let farm = farm_with_list();
+    let mut old = Job::start(&farm, &["bash"]);
+    let send = "python3 -c 'import os; os.sendfile(os.pipe()[1], 9, 0, 1)'";
+    assert!(old.can(&format!("exec 9<$tree/list && flock 9 && {send}")));
+    end_lease(&farm);
+    farm.run("flock mnt/1/list truncate -s 0 mnt/1/list; baton dev reload . 0; sleep 3");
+    assert!(!old.can(send));
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_splice_another_file_and_its_neighbours_can_copy_and_lease() {
+    let farm = farm_with_list();
+    farm.run("echo held >mnt/1/lock");
+    let (mut old, mut other) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    let send = "python3 -c 'import os; assert os.sendfile(os.pipe()[1], 8, 0, 1)'";
+    assert!([&mut old, &mut other].into_iter().all(|job| job.can("exec 8<$tree/list")));
+    end_lease(&farm);
+    let lease = "python3 -c 'import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN)
+fcntl.fcntl(0, fcntl.F_SETLEASE, fcntl.F_WRLCK); assert os.read(0, 1)' <$tree/draft";
+    // The whole gate is shut until the node has caught up.
+    within(SOON, || other.can(&format!("sleep 3; {lease}")).then_some(()));
+    assert!(other.can(send) && !old.can(send));
+    assert!(other.can("cp $tree/lock $tree/copy && grep -q held $tree/copy"));
+    assert!(old.can(&format!("exec 9<&-; {send}")));
 }
 
 #[test]
@@ -687,7 +733,7 @@ fn a_job_whose_wait_for_a_lock_failed_in_a_cut_goes_on() {
     assert!(waiter.can("mkdir $tree/frames"));
 }
 
-/// An open bug: each request reads `/proc` for each lost lock. With 20,000 one call takes this long.
+/// No request may read `/proc` for each lost lock.
 #[test]
 fn thousands_of_lost_locks_do_not_slow_other_programs() {
     let farm = farm_with_list();

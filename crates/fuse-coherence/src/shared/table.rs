@@ -44,7 +44,7 @@ pub struct Table {
     /// Not 0 while the daemon may have taken calls from the gate that it has not answered.
     pub has_waiters_in_hand: AtomicU64,
     pub is_gate_open: AtomicU64,
-    /// Not 0 while the daemon must see every read. It is set before the last doubt ends.
+    /// Not 0 while the daemon must see every read. It is set before the next window begins.
     pub gate_stays_shut: AtomicU64,
     /// Not 0 once a supervisor has passed the mount on, or begun to end it.
     pub is_spent: AtomicU64,

@@ -119,7 +119,12 @@ impl Watch {
     }
 
     pub fn keep_gate_shut(&self, stays_shut: bool) {
-        self.shared.table().gate_stays_shut.store(stays_shut.into(), SeqCst);
+        let was_asked = self.shared.table().gate_stays_shut.swap(stays_shut.into(), SeqCst) != 0;
+        if stays_shut != was_asked
+            && let Some(Process(child, _)) = &self.process
+        {
+            let _ = kill_process(Pid::from_child(child), Signal::CONT);
+        }
     }
 
     pub fn is_gate_open(&self) -> bool {

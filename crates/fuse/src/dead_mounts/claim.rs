@@ -1,6 +1,7 @@
 //! Who has taken a lock.
 
 use baton_fuse_sys::processes::{self, FileId, Process};
+use baton_host::{Map, Set};
 use baton_wire::Ino;
 use rustix::process::geteuid;
 
@@ -40,10 +41,22 @@ impl Claim {
     /// The files that the process has mapped, and that its job may have locked. A mapping keeps an
     /// `flock` after the descriptor has been closed.
     pub fn mapped_by<'a>(claims: impl IntoIterator<Item = &'a Self>, process: u32) -> Vec<FileId> {
-        let own = claims.into_iter().filter(|it| it.may_cover(process));
-        let locked: Vec<_> = own.map(|it| it.ino).collect();
-        let mapped = if locked.is_empty() { Vec::new() } else { processes::mapped_files(process) };
-        mapped.into_iter().filter(|file| locked.contains(&file.ino)).collect()
+        let mut mapped = processes::mapped_files(process);
+        let inos = Set::from_iter(mapped.iter().map(|file| file.ino));
+        let mut jobs = Map::default();
+        let own = claims.into_iter().filter(|it| {
+            inos.contains(&it.ino)
+                && *jobs.entry((it.job, it.group)).or_insert_with(|| it.may_cover(process))
+        });
+        let locked = Set::from_iter(own.map(|it| it.ino));
+        mapped.retain(|file| locked.contains(&file.ino));
+        mapped
+    }
+
+    /// One of each job's. Whether a process belongs to a job takes several reads of `/proc`.
+    pub fn one_for_each_job<'a>(claims: impl IntoIterator<Item = &'a Self>) -> Vec<Self> {
+        let mut jobs = Set::default();
+        claims.into_iter().copied().filter(|it| jobs.insert((it.job, it.group))).collect()
     }
 
     /// Whether a process may descend from the job, though its lineage no longer leads there.

@@ -11,6 +11,7 @@ use std::{
 use baton_fuse_sys::{
     forks::Forks,
     processes::{self, Process},
+    survey::survey,
 };
 use baton_host::{Map, Set};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -96,6 +97,11 @@ impl Record {
         self.latest.get(&process.pid).filter(|it| it.is_of(process)).cloned()
     }
 
+    /// No process that now has this number had a child before then.
+    pub fn childless_until(&self, pid: u32) -> Option<u64> {
+        self.latest.get(&pid).map(|birth| birth.at)
+    }
+
     fn enter(&mut self, entry: &Entry) {
         let parent = self.latest.get(&entry.parent).cloned();
         let witness =
@@ -141,9 +147,11 @@ impl Record {
         forks.iter().map(|it| it.child).collect()
     }
 
-    /// Drops those that have ended, and enters those whose births were missed.
+    /// Drops those that have ended, and enters those whose births were missed. One that is stuck is left
+    /// out, which leaves its children in doubt.
     fn take_census(&mut self) -> io::Result<()> {
-        let all = processes::all()?.into_iter().flat_map(Process::and_parent);
+        let all = survey(processes::all()?, |process| Process::and_parent(process).ok())?;
+        let all = all.iter().filter_map(|(_, found)| *found.get()?);
         let mut found: Map<_, _> = all.map(|it| (it.0.pid, it)).collect();
         self.latest.retain(|pid, birth| found.get(pid).is_some_and(|it| birth.is_of(it.0)));
         found.retain(|pid, _| !self.latest.contains_key(pid));

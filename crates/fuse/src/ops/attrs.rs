@@ -6,7 +6,7 @@ use baton_fuse_coherence::{Errand, Need, Tick};
 use baton_fuse_proto::{abi, convert, request::Request};
 use baton_fuse_sys::caller;
 use baton_wire::{
-    Errno,
+    Errno, Ino,
     fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
 };
 use bytes::Bytes;
@@ -87,8 +87,16 @@ impl Filesystem {
             if must_wait() {
                 self.caches.outwait_overshoot(request.ino).await;
             }
+            // Every walk and `stat` comes here while a lock is lost. `df` and `umount` need the root.
+            let sessions_ended = self.client.sessions_ended();
+            if self.has_lost_locks() && request.ino != Ino::ROOT {
+                Box::pin(self.check_reader(None, request.pid)).await?;
+            }
             let attr = self.attr_for(request, need).await?;
-            if !self.await_name(request).await && !must_wait() {
+            if !self.await_name(request).await
+                && !must_wait()
+                && self.client.sessions_ended() == sessions_ended
+            {
                 if need == Need::Pages {
                     // A read at or beyond the size sends no other request.
                     self.check_unfenced(request.ino, args.handle)?;

@@ -151,12 +151,6 @@ impl Filesystem {
         self.client.fenced_handles(ino).iter().any(reads)
     }
 
-    /// Whether a program may still read the file in the belief that it has a lock on it.
-    pub(super) fn is_read_under_lost_lock(&self, ino: Ino) -> bool {
-        let has_lost_lock = |handle| self.client.lost_locks().contains_key(handle);
-        self.client.fenced_handles(ino).iter().any(has_lost_lock) && self.has_fenced_pages(ino)
-    }
-
     pub(super) fn check_unfenced(&self, ino: Ino, handle: u64) -> Result {
         let handle = Handle(handle);
         if self.client.fenced_handles(ino).contains(&handle) {

@@ -29,7 +29,7 @@ impl Filesystem {
         // some session, so the locks of any earlier one are known to be lost. Checking first, as for a
         // change, would tie the open to one session, and so fail it for other programs too.
         if !flags.writes()
-            && let Err(error) = self.check_reader(request).await
+            && let Err(error) = self.check_reader(Some(request.ino), request.pid).await
         {
             self.close(request.ino, opened.handle).await;
             return Err(error);

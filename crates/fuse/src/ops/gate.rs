@@ -2,6 +2,7 @@
 //! there. Each goes on once the mount is in touch and its own file has been refreshed.
 
 mod copies;
+mod side;
 
 use std::{
     cell::Cell,
@@ -22,7 +23,6 @@ use baton_fuse_proto::{
     request::{Op, Request, UNKNOWN_THREAD},
 };
 use baton_fuse_sys::{
-    call::Call,
     caller,
     gate::{self, Gate, Waiter},
     mount,
@@ -36,6 +36,7 @@ use baton_wire::{
 use futures::FutureExt;
 use tokio::io::{Interest, unix::AsyncFd};
 
+pub use self::side::SideGate;
 use super::{Filesystem, Result};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -47,6 +48,8 @@ pub struct Gatekeeper {
     /// Its thread while it does, or else 0.
     taking: Arc<AtomicU32>,
     is_up: Cell<bool>,
+    /// The supervisor has the gate too.
+    outlives_us: bool,
     /// How many calls have been taken and not answered. An attempt to take some counts as one.
     in_hand: Cell<usize>,
     /// How often calls may yet be taken, if the mount is being wound down.
@@ -70,21 +73,26 @@ impl Gatekeeper {
             (None, None) => return Ok(None),
         };
         let is_up = watch.kept(kept::DOOR).is_some();
+        Ok(Some(Self { is_up: is_up.into(), ..Self::of(gate, caches, true)? }))
+    }
+
+    fn of(gate: Gate, caches: &Caches, outlives_us: bool) -> io::Result<Self> {
         // SAFETY: the gate owns its descriptor, and never replaces it.
         let gate = unsafe { AsyncFd::register_with_interest(Arc::new(gate), Interest::READABLE)? };
         let (taking, in_hand, rounds, is_ending, ending, changed) = Default::default();
         let taker = Pool::at_most(1, "fuse-gate", caches.device.clone());
-        Ok(Some(Self {
+        Ok(Self {
+            outlives_us,
             gate,
             taker,
             taking,
-            is_up: is_up.into(),
+            is_up: false.into(),
             in_hand,
             rounds,
             is_ending,
             ending,
             changed,
-        }))
+        })
     }
 
     /// Leaves further calls in the queue, where a successor finds them, but for so many rounds.
@@ -131,7 +139,9 @@ impl Gatekeeper {
 
     fn count(&self, caches: &Caches, in_hand: usize) {
         self.in_hand.set(in_hand);
-        caches.watch.borrow().has_waiters_in_hand(in_hand > 0);
+        if self.outlives_us {
+            caches.watch.borrow().has_waiters_in_hand(in_hand > 0);
+        }
         self.changed.notify();
     }
 
@@ -147,6 +157,7 @@ impl Filesystem {
         if !keeper.is_up.get() {
             self.put_up_gate(keeper).await?;
         }
+        let _side = self.host().spawn_owned(self.clone().keep_side_gate());
         let _watch = self.host().spawn_owned(self.caches.clone().put_off_suspends());
         loop {
             for waiter in keeper.next_waiters(&self.caches).await? {
@@ -222,8 +233,15 @@ impl Filesystem {
 
     /// Serves the `open` and `close` that go with taking a call, which must wait for nothing.
     pub fn answer_taker(&self, request: &Request, op: &Op) -> bool {
+        let side = self.side_gate.keeper.borrow();
         match op {
-            Op::Open(_) if self.gatekeeper.as_ref().is_some_and(|it| it.is_taker(request.pid)) => {
+            Op::Open(_)
+                if self
+                    .gatekeeper
+                    .iter()
+                    .chain(side.as_deref())
+                    .any(|it| it.is_taker(request.pid)) =>
+            {
                 Gate::answer_open(&self.caches.device, request.unique);
             }
             Op::Flush(FlushIn { handle: gate::HANDLE, .. })
@@ -247,15 +265,14 @@ impl Filesystem {
         }
     }
 
-    /// The gate does not say through which descriptor a call reads. But a splice needs pages, and while one
-    /// descriptor is fenced the others get none either.
-    async fn check_splice(&self, ino: Ino, thread: u32) -> Result {
-        if self.is_read_under_lost_lock(ino)
-            && Call::of(self.host(), thread).await.is_some_and(Call::splices)
-        {
-            return self.check_pages(ino);
+    /// Refuses a job that has lost a lock. A file that such a job has fenced has no pages for anyone, so
+    /// `copy_file_range` gets the error after which `cp` goes on with `read`.
+    async fn check_holder(&self, ino: Ino, thread: u32) -> Result {
+        self.check_reader(Some(ino), thread).await?;
+        match self.has_fenced_pages(ino) && self.copy_by(thread).await.is_some() {
+            true => Err(Errno::PERM),
+            false => Ok(()),
         }
-        Ok(())
     }
 
     async fn judge(self: &Rc<Self>, ino: Ino, thread: u32) -> Result {
@@ -264,10 +281,10 @@ impl Filesystem {
                 self.client.await_contact().await?;
                 self.catch_up_with(ino).await?;
             }
-            self.check_splice(ino, thread).await
+            Result::Ok(())
         };
         let verdict = match caught_up.await {
-            Ok(()) => self.check_copy(ino, thread).await,
+            Ok(()) => self.check_holder(ino, thread).await.and(self.check_copy(ino, thread).await),
             Err(_) => Err(Errno::IO),
         };
         if verdict == Err(Errno::IO) {

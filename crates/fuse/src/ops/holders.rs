@@ -12,14 +12,15 @@
 //! `/proc` may hide a process from us, as it hides `init` from a daemon that is not root. A hidden
 //! caller is refused. So are the descendants of a hidden process that may belong to such a job.
 //!
-//! A lock guards reads too, so such a caller may not open a file for reading either. But there a mere
+//! A lock guards reads too, so such a caller may not read, list or examine any file either. But there a mere
 //! doubt about descent is no bar: on some nodes that is every new program, and none could read at all.
+
+mod inspection;
 
 use std::{
     cell::RefCell,
     io,
-    os::fd::{AsRawFd, OwnedFd},
-    sync::{Arc, Mutex, PoisonError, mpsc},
+    sync::{Arc, mpsc},
     thread,
 };
 
@@ -33,23 +34,25 @@ use baton_fuse_sys::{
     device::Device,
     mount,
     pool::Pool,
-    processes::{self, Descriptor, FileId, Process},
+    processes::{self, FileId, Process},
 };
 use baton_host::{Map, Set};
 use baton_wire::{Errno, Ino, timing::PATIENCE};
 use futures::{FutureExt, channel::oneshot, future::LocalBoxFuture};
 use rustix::process::geteuid;
 
+use self::inspection::{LostLocks, Purpose};
 use super::{Filesystem, Result};
 use crate::{
     dead_mounts::{Claim, DeadLocks, DeadMount, Estate, Owner},
-    descent::{self, Group, Pedigree},
+    descent::{self, Group},
 };
 
 const CLEARED_MAX: usize = 4096;
 
-/// The processes that had the files of the lost locks open, once somebody has looked.
-type Sharers = Arc<Mutex<Option<Vec<Process>>>>;
+/// How many sessions have ended, how many handles have lost a lock, and how many dead mounts have any.
+/// Only the first makes the others grow.
+type Edition = (u64, usize, usize);
 
 pub struct Holders {
     pub(super) connection: u32,
@@ -66,8 +69,9 @@ pub struct Holders {
     cleared: RefCell<Set<(Handle, u32)>>,
     /// The jobs of the processes that have locked through a handle which they did not open.
     jobs: RefCell<Map<(u64, Process), Process>>,
-    /// With the handles of the lost locks that they stand for.
-    sharers: RefCell<(Set<Handle>, Sharers)>,
+    lost: RefCell<Option<(Edition, Arc<LostLocks>)>>,
+    /// Threads that have been found free to read, each with its identity and the number of sessions that had ended.
+    readers: RefCell<Set<(u32, u64, Purpose, u64)>>,
     inspectors: Pool,
     searchers: Pool,
 }
@@ -75,7 +79,7 @@ pub struct Holders {
 impl Holders {
     /// `stack` has the connections at the mount point, from this mount's down.
     pub fn new(stack: &[u32], owner: Owner, device: Arc<Device>) -> Self {
-        let (connection, (search, cleared, jobs, sharers)) =
+        let (connection, (search, cleared, jobs, lost, readers)) =
             (stack.first().map_or(0, |it| *it), Default::default());
         let estate = Estate::of(connection);
         let mut noted = Map::<_, Vec<_>>::default();
@@ -89,7 +93,8 @@ impl Holders {
             search,
             cleared,
             jobs,
-            sharers,
+            lost,
+            readers,
             inspectors: Pool::new("fuse-inspect", device.clone()),
             searchers: Pool::at_most(1, "fuse-search", device),
         };
@@ -233,43 +238,66 @@ impl Filesystem {
         Ok(())
     }
 
-    /// The same for an open for reading. A caller outside our pid namespace is kept only from the files
-    /// whose locks were lost.
-    pub(super) async fn check_reader(&self, request: &Request) -> Result {
-        let was_locked = || {
-            let dead = self.holders.dead.borrow();
-            self.client.lost_locks().values().any(|ino| *ino == request.ino)
-                || dead.iter().flat_map(|it| &it.claims).any(|claim| claim.ino == request.ino)
-        };
-        if self.has_lost_locks() && was_locked() {
-            Box::pin(self.inspect(request.pid, Purpose::ReadLocked)).await?;
-        } else if self.has_lost_locks() && processes::is_visible(request.pid) {
-            Box::pin(self.inspect(request.pid, Purpose::ReadOther)).await?;
+    /// The same for a look at a file's bytes, or else at names and attributes. Call it after the mount has learnt of any
+    /// change to those, since by then it knows of the locks that were lost before. A caller outside our pid
+    /// namespace is kept only from the files whose locks were lost.
+    pub(super) async fn check_reader(&self, file: Option<Ino>, thread: u32) -> Result {
+        while self.has_lost_locks() && !processes::has_thread(std::process::id(), thread) {
+            let (purpose, ended) =
+                (self.lost_locks().purpose_of_reading(file), self.client.sessions_ended());
+            let is_visible = processes::is_visible(thread);
+            let reader = is_visible.then(|| processes::identity_of(thread)).flatten();
+            let (reader, cleared) =
+                (reader.map(|it| (thread, it, purpose, ended)), &self.holders.readers);
+            if !is_visible && purpose == Purpose::ReadOther
+                || reader.is_some_and(|it| cleared.borrow().contains(&it))
+            {
+                break;
+            }
+            Box::pin(self.inspect(thread, purpose)).await?;
+            let mut cleared = cleared.borrow_mut();
+            if cleared.len() >= CLEARED_MAX {
+                cleared.clear();
+            }
+            cleared.extend(reader);
+            if self.client.sessions_ended() == ended {
+                break;
+            }
         }
         Ok(())
     }
 
-    fn has_lost_locks(&self) -> bool {
+    pub(super) fn has_lost_locks(&self) -> bool {
         !self.client.lost_locks().is_empty() || !self.holders.dead.borrow().is_empty()
     }
 
-    async fn inspect(&self, caller: u32, purpose: Purpose) -> Result {
-        let files: Set<_> = self.client.lost_locks().values().copied().collect();
-        let dead = self.holders.dead.borrow().clone();
-        let mut claims = Vec::new();
+    fn lost_locks(&self) -> Arc<LostLocks> {
+        let Holders { connection, noted, dead, lost, .. } = &self.holders;
+        let (handles, mut known) = (self.client.lost_locks(), lost.borrow_mut());
+        let edition = (self.client.sessions_ended(), handles.len(), dead.borrow().len());
+        let sharers = match &*known {
+            Some((same, locks)) if *same == edition => return locks.clone(),
+            // Finding them means a look at every process, so that is done once for each loss.
+            Some(((ended, ..), locks)) if *ended == edition.0 => locks.sharers.clone(),
+            _ => Default::default(),
+        };
+        let (files, noted) = (Set::from_iter(handles.values().copied()), noted.borrow());
         // A process's lock passes to whichever handle it last used, which may have no claim of its own.
-        for handle in files.iter().flat_map(|ino| self.client.fenced_handles(*ino)) {
-            claims.extend(self.holders.noted.borrow().get(&handle.0).into_iter().flatten());
-        }
-        let (connection, sharers) = (self.holders.connection, self.sharers());
-        let inspection = Inspection { connection, files, dead, claims, sharers, purpose };
+        let fenced = files.iter().flat_map(|ino| self.client.fenced_handles(*ino));
+        let claims = fenced.filter_map(|handle| noted.get(&handle.0)).flatten().copied().collect();
+        let locks = LostLocks::new(*connection, files, claims, dead.borrow().clone(), sharers);
+        known.insert((edition, locks.into())).1.clone()
+    }
+
+    async fn inspect(&self, caller: u32, purpose: Purpose) -> Result {
+        let locks = self.lost_locks();
         let (sender, verdict) = oneshot::channel();
         drop(self.holders.inspectors.run(move |_| {
             descent::catch_up();
             // Waking a task takes one of our descriptors, so that is left to this thread.
             let (found, finding) = mpsc::channel();
             let thread =
-                thread::Builder::new().spawn(move || inspection.run(caller, found)).ok()?;
+                thread::Builder::new().spawn(move || locks.inspect(caller, purpose, found)).ok()?;
             let _ = sender.send(finding.recv().ok()?);
             thread.join().ok()
         }));
@@ -287,16 +315,7 @@ impl Filesystem {
         Err(Errno::IO)
     }
 
-    /// Finding them means a look at every process, so that is done once for each loss.
-    fn sharers(&self) -> Sharers {
-        let (mut known, lost) = (self.holders.sharers.borrow_mut(), self.client.lost_locks());
-        if !lost.keys().all(|handle| known.0.contains(handle)) {
-            *known = (lost.keys().copied().collect(), Sharers::default());
-        }
-        known.1.clone()
-    }
-
-    /// Serves what an [`Inspection`] does with its copy of a descriptor. `None` for any other request.
+    /// Serves what an inspection does with its copy of a descriptor. `None` for any other request.
     pub(super) fn answer_inspection(&self, request: &Request, op: &Op) -> Option<Result> {
         let is_ours =
             || self.holders.is_inspecting() && caller::is_from_process(request, std::process::id());
@@ -311,131 +330,6 @@ impl Filesystem {
             Op::Flush(_) if is_ours() => Some(self.done(request)),
             _ => None,
         }
-    }
-}
-
-struct Inspection {
-    connection: u32,
-    /// The files of this mount whose locks were lost.
-    files: Set<Ino>,
-    dead: Vec<DeadLocks>,
-    /// The jobs that took the lost locks of this mount.
-    claims: Vec<Claim>,
-    sharers: Sharers,
-    purpose: Purpose,
-}
-
-/// How much doubt is enough to refuse the caller.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    Change,
-    /// To read a file whose lock was lost. The caller counts as a job's orphan only if it is known to be one.
-    ReadLocked,
-    /// Nor does a hidden process count, unless the caller is known to descend from a job.
-    ReadOther,
-}
-
-impl Inspection {
-    fn sharers(&self, is_locked: impl Fn(FileId) -> bool) -> io::Result<Vec<Process>> {
-        let mut known = self.sharers.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(sharers) = &*known {
-            return Ok(sharers.clone());
-        }
-        let mut sharers = Vec::new();
-        // Our own threads have copies.
-        for process in processes::all()?.into_iter().filter(|it| *it != std::process::id()) {
-            if visible_descriptors(process).iter().any(|it| is_locked(it.file)) {
-                sharers.extend(processes::unless_gone(Process::find(process))?);
-            }
-        }
-        Ok(known.insert(sharers).clone())
-    }
-
-    fn all_claims(&self) -> impl Iterator<Item = &Claim> {
-        self.claims.iter().chain(self.dead.iter().flat_map(|locks| &locks.claims))
-    }
-
-    /// Sends the process that has lost a lock, among the caller's and its ancestors. It needs a
-    /// thread of its own, which it leaves with no descriptors.
-    fn run(&self, caller: u32, verdict: mpsc::Sender<io::Result<Option<u32>>>) {
-        // Closing a copy waits for the mount. So no child of ours may inherit one, and a dying
-        // daemon's thread must not keep the connection open as it does.
-        // SAFETY: the thread has used no descriptor.
-        let is_apart = unsafe { processes::forget_descriptors() };
-        // They are closed last, for that can need a lock that the caller has in the kernel.
-        let mut copies = Vec::new();
-        let is_live =
-            |file: FileId| file.connection == self.connection && self.files.contains(&file.ino);
-        let is_dead = |file| self.dead.iter().any(|locks| locks.include(file));
-        let mut has_lost_lock = |descriptor: &Descriptor| {
-            if !is_live(descriptor.file) {
-                return is_dead(descriptor.file);
-            }
-            // The file may have been opened since. Only a request on the descriptor names its handle.
-            match is_apart.then(|| descriptor.duplicate()) {
-                Some(Ok(Some(copy))) => {
-                    let is_lost = is_lost(&copy);
-                    copies.push(copy);
-                    is_lost
-                }
-                Some(Ok(None)) => false,
-                _ => true,
-            }
-        };
-        let mut find = || {
-            let lineage = processes::lineage(caller)?;
-            // We too may have been started by a job.
-            if lineage[0] == std::process::id() {
-                return Ok(None);
-            }
-            let pedigree = Pedigree::of(lineage[0])?.ok_or(io::ErrorKind::NotFound)?;
-            let mut estranged = pedigree.living_forebears()?;
-            estranged.retain(|it| !lineage.contains(it));
-            let is_sure_enough = |forebear: Option<Process>| {
-                self.purpose == Purpose::Change || forebear.is_some_and(|it| pedigree.leads_to(it))
-            };
-            for (generation, process) in lineage.iter().copied().chain(estranged).enumerate() {
-                let is_bystander = || {
-                    self.purpose == Purpose::ReadOther
-                        && !self.all_claims().any(|it| is_sure_enough(it.job))
-                        || generation > 0 && !self.all_claims().any(|it| it.may_cover(process))
-                };
-                let descriptors = match processes::descriptors(process) {
-                    Err(error) if processes::is_refusal(&error) && is_bystander() => continue,
-                    descriptors => descriptors?,
-                };
-                let mapped = || Claim::mapped_by(self.all_claims(), process).into_iter();
-                if descriptors.iter().any(&mut has_lost_lock)
-                    || mapped().any(|file| is_live(file) || is_dead(file))
-                {
-                    return Ok(Some(process));
-                }
-            }
-            for sharer in self.sharers(|file| is_live(file) || is_dead(file))? {
-                if sharer.is_alive()
-                    && is_sure_enough(Some(sharer))
-                    && pedigree.may_lead_to(sharer, Group::of(sharer.pid))
-                    && visible_descriptors(sharer.pid).iter().any(&mut has_lost_lock)
-                {
-                    return Ok(Some(sharer.pid));
-                }
-            }
-            let has_stray =
-                |claim: &&Claim| is_sure_enough(claim.job) && claim.has_stray(&pedigree, &lineage);
-            let of_dead = self.dead.iter().flat_map(|locks| {
-                locks
-                    .claims
-                    .iter()
-                    .filter(has_stray)
-                    .filter(|it| locks.only(**it).are_believed_in())
-            });
-            let Some(claim) = self.claims.iter().filter(has_stray).chain(of_dead).next() else {
-                return Ok(None);
-            };
-            let job = claim.job.ok_or(io::Error::other("a holder is in another pid namespace"))?;
-            Ok(Some(job.pid))
-        };
-        let _ = verdict.send(find());
     }
 }
 
@@ -458,18 +352,4 @@ fn find_job(taker: Process, opener: u32, file: FileId) -> Process {
     // One of them may have ended meanwhile, and its number have passed to a younger process.
     let ancestors = line[..=last].iter().rev().flat_map(|it| Process::find(*it));
     ancestors.into_iter().find(|it| it.start <= taker.start).unwrap_or(taker)
-}
-
-/// There seem to be none if they cannot be read. A stranger's file on a broken file system must not bar everybody.
-fn visible_descriptors(process: u32) -> Vec<Descriptor> {
-    processes::descriptors(process).unwrap_or_default()
-}
-
-fn is_lost(file: &OwnedFd) -> bool {
-    let l_type = libc::F_RDLCK as libc::c_short;
-    let mut query = libc::flock { l_type, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
-    // SAFETY: the call only fills in the `flock`.
-    let has_failed = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &mut query) } != 0;
-    // An `O_PATH` descriptor can hold no lock.
-    has_failed && io::Error::last_os_error().raw_os_error() != Some(libc::EBADF)
 }

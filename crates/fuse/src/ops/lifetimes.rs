@@ -24,6 +24,7 @@ impl Filesystem {
             && !self.refusals.expects_second_try_at(attr.ino)
             && self.caches.may_keep(node, attr)
             && !self.has_fenced_pages(attr.ino)
+            && !self.has_lost_locks()
             && (attr.kind != Kind::Dir || self.holds_path_to(node));
         may_keep.then_some(until)
     }

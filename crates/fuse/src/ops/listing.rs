@@ -105,6 +105,7 @@ impl Filesystem {
 
     pub(super) async fn read_dir(&self, request: &Request, args: &abi::IoIn, plus: bool) -> Result {
         let (dir, page) = (request.ino, self.page(request, args).await?);
+        self.check_reader(None, request.pid).await?;
         let dots =
             [(DOT, ".", dir), (DOT_DOT, "..", page.listing.parent)].map(|(at, name, ino)| {
                 (at, Name(Bytes::from_static(name.as_bytes())), Entry { ino, kind: Kind::Dir })

@@ -5,7 +5,11 @@ use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 use baton_client::{Handle, Stake};
 use baton_fuse_proto::{abi, convert, request::Request};
 use baton_host::Signal;
-use baton_wire::fs::{Lock, LockMode};
+use baton_wire::{
+    Errno,
+    fs::{Lock, LockFamily, LockMode},
+    timing::PATIENCE,
+};
 use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
@@ -76,9 +80,20 @@ impl Filesystem {
                 self.refresh(request.ino).await?;
                 self.holders.note(claim)
             };
-            self.client
-                .lock_and(Handle(args.handle), lock, wait, interrupted.map(drop), accept)
-                .await
+            let (handle, mut interrupted) = (Handle(args.handle), interrupted.map(drop).fuse());
+            let give_up = self.host().now() + PATIENCE;
+            loop {
+                let outcome =
+                    self.client.lock_and(handle, lock, wait, &mut interrupted, accept).await;
+                // What refused it may be one of the brief locks that mounts take for Samba.
+                if outcome != Err(Errno::AGAIN)
+                    || lock.family != LockFamily::Range
+                    || self.host().now() > give_up
+                    || self.programs_lock(handle, lock).await?.is_some()
+                {
+                    return outcome;
+                }
+            }
         };
         let outcome = locking.await;
         self.lock_waiters.borrow_mut().remove(&request.unique);

@@ -228,9 +228,6 @@ impl Filesystem {
         let otherwise = race(stood_in, Box::pin(around_reads)).map(|_| Ok(Ok(())));
         race(outcome, otherwise).await.into_inner().unwrap_or(Err(Errno::IO))?;
         self.announce_changes(ino).await?;
-        if self.is_read_under_lost_lock(ino) {
-            self.caches.guard_end(ino);
-        }
         self.caches.vouch_for_size(ino, began);
         Ok(())
     }

@@ -57,9 +57,15 @@ impl Filesystem {
         Ok(())
     }
 
-    pub(super) async fn read_direct(&self, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+    pub(super) async fn read_direct(
+        &self,
+        request: &Request,
+        args: &abi::IoIn,
+    ) -> Result<Vec<Bytes>> {
+        let ino = request.ino;
         self.save_earlier_stores(ino, args).await;
         let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
+        self.check_reader(Some(ino), request.pid).await?;
         let len = parts.iter().map(Bytes::len).sum::<usize>();
         if len > 0 {
             self.make_storable(ino, args.offset + len as u64).await?;

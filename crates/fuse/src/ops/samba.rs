@@ -4,11 +4,12 @@
 //! a file with no test at all. No setting of its own changes that. So the mount knows its server by name, and
 //! does the rest. A program that takes the name only makes its own calls stricter.
 
-use std::{future::pending, time::Duration};
+use std::{future::pending, ops::Range, time::Duration};
 
 use baton_client::Handle;
 use baton_fuse_proto::{abi, request::Request};
-use baton_fuse_sys::caller;
+use baton_fuse_sys::{call::Call, caller};
+use baton_host::{Map, Set};
 use baton_wire::{
     Errno,
     fs::{Lock, LockFamily, LockMode},
@@ -23,11 +24,24 @@ const IN_USE: Errno = Errno(libc::ETXTBSY);
 /// Our own locks have owners below this. The kernel's are addresses that it has scrambled over 64 bits.
 const OUR_OWNERS: u64 = 1 << 24;
 const LOOK_EVERY: Duration = Duration::from_millis(2);
+/// How often a changing file is read again for a client whose own locks keep the mount from taking one.
+const READ_TRIES: usize = 16;
+/// No SMB message is larger.
+const READ_MAX: u64 = 16 << 20;
+
+/// The offset and the bytes that are left of each read that is under way, by handle and thread.
+pub(super) type Reads = Map<(u64, u32), (u64, Bytes)>;
 
 impl Filesystem {
     /// Only with `strict locking` does Samba test for locks. Other nodes are spared a look at each reader's name.
     pub(super) fn note_lock_test(&self, request: &Request) {
         self.serves_samba.update(|it| it || caller::is_samba(request.pid));
+    }
+
+    /// Its test may have gone to the last daemon.
+    pub(super) fn note_inherited_openers(&self) {
+        let openers = Set::from_iter(self.files.borrow().values().map(|file| file.opener));
+        self.serves_samba.set(openers.into_iter().any(caller::is_samba));
     }
 
     /// Whether what this request opens must be read past the page cache.
@@ -41,13 +55,45 @@ impl Filesystem {
         request: &Request,
         args: &abi::IoIn,
     ) -> Result<Vec<Bytes>> {
-        let read = || self.read_direct(request.ino, args);
-        if !self.serves_samba.get() || args.size == 0 || !caller::is_samba(request.pid) {
-            return read().await;
+        match self.serves_samba.get() && args.size > 0 && caller::is_samba(request.pid) {
+            true => Box::pin(self.read_for_samba(request, args)).await,
+            false => self.read_direct(request, args).await,
         }
+    }
+
+    /// The kernel splits a large call into requests. All of it is read at the first, and the rest kept.
+    async fn read_for_samba(&self, request: &Request, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+        let reader = (args.handle, request.pid);
+        let kept = self.samba_reads.borrow_mut().remove(&reader);
+        let call = Call::of(self.host(), request.pid).await.and_then(Call::as_positioned_read);
+        let (size, end) = (args.size as usize, args.offset + u64::from(args.size));
+        let is_split = |call: &Range<u64>| {
+            call.start <= args.offset
+                && end <= call.end
+                && (size as u64 + 1..=READ_MAX).contains(&(call.end - call.start))
+        };
+        let Some(call) = call.filter(is_split) else {
+            return self.read_whole(request, args).await;
+        };
+        let mut rest = match kept {
+            Some((offset, rest)) if offset == args.offset && call.start < offset => rest,
+            _ => {
+                let size = (call.end - args.offset) as u32;
+                self.read_whole(request, &abi::IoIn { size, ..*args }).await?.concat().into()
+            }
+        };
+        let part = rest.split_to(size.min(rest.len()));
+        if part.len() == size && end < call.end {
+            self.samba_reads.borrow_mut().insert(reader, (end, rest));
+        }
+        Ok(vec![part])
+    }
+
+    async fn read_whole(&self, request: &Request, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+        let read = || self.read_direct(request, args);
         let (handle, last) = (Handle(args.handle), args.offset + u64::from(args.size) - 1);
         let lock = range(LockMode::Shared, args.offset, last);
-        Box::pin(async {
+        for _ in 0..READ_TRIES {
             let before = self.client.stat_for_read(request.ino).await?.content_version;
             let parts = read().await?;
             self.check_unlocked(handle, lock).await?;
@@ -55,9 +101,11 @@ impl Filesystem {
             if self.client.stat_for_read(request.ino).await?.content_version == before {
                 return Ok(parts);
             }
-            self.under_lock(request, handle, lock, read()).await
-        })
-        .await
+            if self.clients_owner(handle).is_none() {
+                break;
+            }
+        }
+        self.under_lock(request, handle, lock, read()).await
     }
 
     /// Samba opens a file that is to be replaced, and then truncates it through the descriptor.

@@ -43,7 +43,7 @@ impl Filesystem {
         }
     }
 
-    async fn copy_by(&self, thread: u32) -> Option<Call> {
+    pub(super) async fn copy_by(&self, thread: u32) -> Option<Call> {
         Call::of(self.host(), thread).await.filter(|call| call.is_copy())
     }
 }
