@@ -1,4 +1,4 @@
-# stores-6: a drain condemns the chunk of an append that is still waiting (open)
+# stores-6: a drain condemns the chunk of an append that is still waiting
 
 **Found by** an outside tester of stores and collection (a model).
 
@@ -10,6 +10,6 @@ so that it misses the deletions. Without the pause the append waits 9.8 s and su
 **Cause.** The target asks the shard about chunks that have gone since they were listed (`store/src/rebuild.rs`), with none of the sweep's five minutes of grace. `condemn` (`shard/src/state/reclaim.rs`) raises the floor of the whole session,
 above the append's older chunk. A buffered write would be uploaded again, but `write_through` (`client/src/write.rs`) passes the `EIO` on. By reading, so do `O_SYNC` and locked writes, and `commit_stores` (`client/src/patch.rs`).
 
-**Not fixed yet.** The fix to try: answer `AGAIN` for any chunk under a floor, and have those two upload it again.
+**Fix.** From level 8 the shard answers `AGAIN` for any chunk under a floor. `store_and_commit`, which both now use, stores the bytes again. **Cost:** a second upload, in that case only.
 
-**Test.** It has none. These steps did not show it in the simulator, nor did holding the target's reads back while dropping its deletions. We do not know why.
+**Test.** `late_chunks` in the simulator's `cluster` suite, which failed before. It asks the shard about the chunk as a store would. The steps above did not show the bug in the simulator, and we do not know why.

@@ -1,6 +1,6 @@
 # trail-1 to trail-4: losses around a stop and start
 
-Found by an outside tester (a model) of stops and restarts.
+Found by an outside tester (a model) of stops and restarts. Another, of users' jobs, found trail-1 too (jobs-1).
 
 | Bug | How it showed | Cause | Fix |
 |---|---|---|---|

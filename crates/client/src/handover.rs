@@ -58,6 +58,8 @@ pub enum Stake {
     Writes,
     /// All of its handles would, and every writer on the mount: the lock may guard any file.
     Locks,
+    /// Its handles that are open for writing would fail, since one has already.
+    Fence,
 }
 
 impl Handover {
@@ -94,7 +96,7 @@ impl Client {
         let files = self.0.files.borrow();
         let fenced = files.open_handles(true).into_iter().filter(|open| open.has_failed);
         let mut stakes: Set<_> = fenced
-            .map(|open| (open.ino, if open.has_lost_lock { Stake::Locks } else { Stake::Writes }))
+            .map(|open| (open.ino, if open.has_lost_lock { Stake::Locks } else { Stake::Fence }))
             .collect();
         stakes.extend(files.losses.untold.keys().map(|ino| (*ino, Stake::Writes)));
         stakes.extend(files.unseen_losses().map(|(_, ino, _)| (ino, Stake::Writes)));

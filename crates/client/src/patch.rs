@@ -9,7 +9,6 @@ use std::ops::Range;
 use baton_wire::{
     Errno,
     fs::{CHUNK_MAX, Data, Extent, Strip},
-    shard::Change,
 };
 use bytes::Bytes;
 
@@ -112,19 +111,9 @@ impl Client {
         let (file, ino) = (&open.file, open.file.ino);
         let session = self.session().await?;
         open.check()?;
-        let (extents, mtime) =
-            (self.store(session, ino, runs, Place::Any).await?, self.0.host.wall_clock());
-        let write = Change::Write {
-            ino,
-            extents,
-            mtime,
-            times: None,
-            token: None,
-            strip: Strip::Nothing,
-            claim: file.last_grant().map(|grant| grant.number),
-            release: false,
-        };
-        self.change_drained(session, file, write).await.map(drop)
+        let claim = file.last_grant().map(|grant| grant.number);
+        let write = |extents| Ok(self.unbuffered_write(ino, extents, Strip::Nothing, claim));
+        self.store_and_commit(session, file, (runs, Place::Any), write).await.map(drop)
     }
 
     /// False if it must be tried again.

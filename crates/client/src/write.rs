@@ -155,6 +155,8 @@ impl Client {
                 file.buffer.borrow_mut().iter_mut().for_each(|b| b.follow(&attr));
                 self.hear_allowance(file, answer);
             }
+            // It is about to be made again, perhaps under a hold.
+            None if answer.as_ref().is_err_and(|it| *it == Errno::AGAIN) => {}
             // A refusal has changed nothing, and the token must not go before the pages.
             None if file.is_kept_for_pages()
                 && answer.as_ref().is_err_and(|it| *it != Errno::IO) => {}
@@ -339,24 +341,18 @@ impl Client {
         file.note_written();
         let mut runs = Runs::default();
         runs.lay(Extent { offset: offset.unwrap_or(0), data: Data::Inline(data) });
-        let mut extents = self.store(session, ino, &runs, place).await?;
         if let Some(offset) = offset {
-            let mtime = self.0.host.wall_clock();
-            let write = Change::Write {
-                ino,
-                extents,
-                mtime,
-                times: None,
-                token: None,
-                release: false,
-                strip,
-                claim: None,
-            };
-            return self.change_drained(session, file, write).await.map(|_| offset);
+            let write = |extents| Ok(self.unbuffered_write(ino, extents, strip, None));
+            return self
+                .store_and_commit(session, file, (&runs, place), write)
+                .await
+                .map(|_| offset);
         }
         open.appends.update(|appends| appends.saturating_add(1));
-        let append = Change::Append { ino, data: extents.pop().ok_or(Errno::INVAL)?.data, strip };
-        let answer = self.change_drained(session, file, append).await?;
+        let append = |mut extents: Vec<Extent>| {
+            Ok(Change::Append { ino, data: extents.pop().ok_or(Errno::INVAL)?.data, strip })
+        };
+        let answer = self.store_and_commit(session, file, (&runs, place), append).await?;
         let Ok(Detail::Appended { offset, compact }) = answer.outcome else {
             return Err(unexpected(&answer));
         };
@@ -368,6 +364,46 @@ impl Client {
             });
         }
         Ok(offset)
+    }
+
+    pub(crate) fn unbuffered_write(
+        &self,
+        ino: Ino,
+        extents: Vec<Extent>,
+        strip: Strip,
+        claim: Option<u64>,
+    ) -> Change {
+        let mtime = self.0.host.wall_clock();
+        Change::Write {
+            ino,
+            extents,
+            mtime,
+            times: None,
+            token: None,
+            release: false,
+            strip,
+            claim,
+        }
+    }
+
+    /// While the change waits its turn, the shard may give up on its chunk. The bytes are then stored again.
+    pub(crate) async fn store_and_commit(
+        &self,
+        session: SessionId,
+        file: &Rc<File>,
+        (runs, place): (&Runs, Place),
+        change_for: impl Fn(Vec<Extent>) -> Result<Change>,
+    ) -> Result<Answer> {
+        let mut patience = Patience::new(self);
+        loop {
+            let change = change_for(self.store(session, file.ino, runs, place).await?)?;
+            match self.change_drained(session, file, change).await {
+                Err(Errno::AGAIN) => {
+                    patience.wait(self.0.map.changed(), "a chunk to be taken").await?
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Moves a stretch of appended records out of the shard and into a chunk.

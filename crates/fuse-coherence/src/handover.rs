@@ -1,6 +1,6 @@
 //! What the kernel still knows once all its lifetimes have been taken back: ids, sizes and pages.
 
-use std::{rc::Rc, time::Duration};
+use std::rc::Rc;
 
 use baton_host::{Map, Set};
 use baton_wire::Ino;
@@ -14,9 +14,6 @@ use crate::{
     pages::twins::Twins,
     shared::ledger::Entry,
 };
-
-/// A purge sticks at a page whose read will now never be answered.
-const LAST_PURGE_LIMIT: Duration = Duration::from_millis(200);
 
 /// A call may have made its lookups before the handover and make its change after it, so what was
 /// noted of threads goes along too.
@@ -160,8 +157,8 @@ impl Caches {
             self.purged(ino).await;
             self.page_threads.run(move |device| device.poison(ino)).await;
         });
-        let have_ended = self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await.is_ok();
+        join_all(purges).await;
         // Newer kernels purge nothing for a connection that has been aborted.
-        have_ended && self.device.is_connected()
+        self.device.is_connected()
     }
 }

@@ -105,11 +105,21 @@ impl Caches {
 
     /// A crash must not count a file as lost that a program has been told is saved.
     pub fn lower_stake_if_saved(&self, ino: Ino) {
-        let stake = Stake::Writes;
-        if !self.client.may_have_writes_at_stake(ino)
-            && !self.kept_at_stake.borrow().contains(&ino)
-            && self.stakes.borrow_mut().remove(&(ino, stake))
+        if !self.client.may_have_writes_at_stake(ino) && !self.kept_at_stake.borrow().contains(&ino)
         {
+            self.lower_stake(ino, Stake::Writes);
+        }
+    }
+
+    /// Nor a lock that has been given up.
+    pub fn lower_stake_if_unlocked(&self, ino: Ino) {
+        if !self.client.may_seem_locked(ino) {
+            self.lower_stake(ino, Stake::Locks);
+        }
+    }
+
+    fn lower_stake(&self, ino: Ino, stake: Stake) {
+        if self.stakes.borrow_mut().remove(&(ino, stake)) {
             let entry = Entry::Stake { ino, stake };
             self.watch.borrow_mut().with_ledger(|ledger, pages| ledger.erase(pages, entry));
         }

@@ -67,8 +67,9 @@ pub fn salvage(
             let access = file.flags().access();
             let was_locked = stakes.contains(&(ino, Stake::Locks));
             let has_lost_lock = was_locked && file.has_locked;
-            let has_failed = was_locked
-                || access.write && (has_lost_locks || stakes.contains(&(ino, Stake::Writes)));
+            let fails_writers =
+                [Stake::Writes, Stake::Fence].iter().any(|it| stakes.contains(&(ino, *it)));
+            let has_failed = was_locked || access.write && (has_lost_locks || fails_writers);
             handles.push(OpenHandle {
                 handle: Handle(handle),
                 ino,

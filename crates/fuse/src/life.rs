@@ -51,6 +51,7 @@ const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
 const BIRTHS_LIMIT: Duration = Duration::from_secs(1);
 const LOOK_LIMIT: Duration = Duration::from_secs(1);
 const GATE_LIMIT: Duration = Duration::from_secs(2);
+const BUSY_PURGE_LIMIT: Duration = Duration::from_millis(200);
 const SAVE_POLL: Duration = Duration::from_millis(10);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
@@ -379,7 +380,7 @@ impl Mount {
                 }
                 Either::Right(Order::Quit(done)) => {
                     self.filesystem.write_off_pages();
-                    self.caches.purge_last_pages().await;
+                    self.purge_last_pages(false).await;
                     self.filesystem.leave_debts();
                     break done;
                 }
@@ -439,7 +440,7 @@ impl Mount {
             self.filesystem.note_stores_saved();
         }
         self.filesystem.write_off_pages();
-        let is_poisoned = self.caches.purge_last_pages().await;
+        let is_poisoned = self.purge_last_pages(wound_down.is_ok()).await;
         let emptied = self.caches.host.timeout(GATE_LIMIT, self.filesystem.empty_gate(is_poisoned));
         race(self.session.serve_only_gate(), emptied).await;
         let holders = &self.filesystem.holders;
@@ -461,6 +462,13 @@ impl Mount {
             Ok(()) => self.leave(wound_down.is_ok()).await,
             Err(error) => tracing::warn!(%error, "leaving the session to run out"),
         }
+    }
+
+    /// True if no page and no end is left. Unless the mount `is_idle`, a call that is stuck may have a page locked.
+    async fn purge_last_pages(&mut self, is_idle: bool) -> bool {
+        let limit = if is_idle { PATIENCE } else { BUSY_PURGE_LIMIT };
+        let purged = self.caches.host.timeout(limit, self.caches.purge_last_pages());
+        matches!(race(self.session.serve_only_gate(), purged).await, Either::Right(Ok(true)))
     }
 
     /// Once the mount has ended, no more can come. False if the cluster has not confirmed them all.

@@ -268,6 +268,7 @@ impl Filesystem {
         let (op, _retrieval) = self.admit_retrieval(&request, op);
         self.end_call_before(&request, &op);
         let locked = self.locked_by(&request, &op);
+        let may_unlock = matches!(op, Op::Lock { .. } | Op::Flush(_) | Op::Release { .. });
         let may_save = matches!(
             op,
             Op::Write(..) | Op::Fsync { .. } | Op::Flush(_) | Op::Release { .. } | Op::SetAttr(_)
@@ -283,6 +284,9 @@ impl Filesystem {
                 tracing::warn!(pid = request.pid, ino = %request.ino, ?work, "a program was given EIO");
                 self.activity.borrow_mut().failures += 1;
             }
+        }
+        if may_unlock {
+            self.caches.lower_stake_if_unlocked(request.ino);
         }
         if may_save {
             self.review_debt(request.ino);

@@ -15,6 +15,7 @@ use std::{
 
 use baton_fuse_proto::request::{self, Op, Request};
 use baton_fuse_sys::connection::Connection;
+use baton_wire::Errno;
 use bytes::Bytes;
 
 use crate::{barrier::Barriers, follow::Follower, ops::Filesystem};
@@ -53,12 +54,21 @@ impl Session {
         self.read(false).await
     }
 
-    /// Answers only the thread that takes calls from the gate. Any other reply could bring a page or a size back.
+    /// Serves only the thread that takes calls from the gate. Any other answer could bring a page or a size back.
+    /// Reads and writes fail now, as they would at the end of the mount, since a purge waits for their pages.
     pub async fn serve_only_gate(&mut self) -> io::Result<()> {
-        while let Some((message, _)) = self.connection.next().await? {
-            if let Some((request, op)) = request::decode(message) {
-                self.server.filesystem.answer_taker(&request, &op);
+        let filesystem = &self.server.filesystem;
+        let dispose = |message: &[u8]| match request::decode(message) {
+            Some((request, Op::Read(_) | Op::Write(..))) => {
+                filesystem.caches().device.fail(request.unique, Errno(libc::ENOTCONN));
             }
+            Some((request, op)) => _ = filesystem.answer_taker(&request, &op),
+            None => {}
+        };
+        self.parked.drain(..).for_each(|message| dispose(&message));
+        while let Some((message, _)) = self.connection.next().await? {
+            dispose(message);
+            tokio::task::yield_now().await;
         }
         Ok(())
     }

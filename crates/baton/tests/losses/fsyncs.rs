@@ -113,3 +113,26 @@ fn a_store_that_went_with_its_mount_is_reported_through_the_next() {
     let is_saved = fs::read(farm.mount(1).join("canvas")).unwrap() == b"nld";
     assert!(is_saved || two_fsyncs(&reader(&farm, "canvas")) == FAILS_ONCE);
 }
+
+#[test]
+fn a_crash_owes_nothing_for_a_saved_file_whose_writer_had_lost_its_lease() {
+    let farm = Fault::Crash.farm();
+    let mut log = writer(&farm, "log");
+    log.write_all(b"saved").and_then(|()| log.sync_all()).unwrap();
+    Fault::Pause.strike(&farm);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    Fault::Crash.strike(&farm);
+    assert_eq!(two_fsyncs(&reader(&farm, "log")), SUCCEEDS);
+    assert_eq!(log.write_all(b"late").unwrap_err().raw_os_error(), Some(libc::EIO));
+}
+
+#[test]
+fn a_crash_just_after_an_unlock_fails_no_writer() {
+    let farm = Fault::Crash.farm();
+    let (mut log, lock) = (writer(&farm, "log"), writer(&farm, "lock"));
+    lock.lock().and_then(|()| lock.unlock()).unwrap();
+    // The daemon has done with the unlock once it has served another call.
+    drop(reader(&farm, "log"));
+    Fault::Crash.strike(&farm);
+    log.write_all(b"saved").and_then(|()| log.sync_all()).unwrap();
+}

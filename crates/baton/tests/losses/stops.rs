@@ -31,3 +31,44 @@ for count in itertools.count(1):
         for size in $sizes; do cmp -n 8 count-$size mnt/1/$size; sync mnt/0/$size; done"#,
     );
 }
+
+/// The stop keeps the other threads' faults waiting, with their pages locked.
+#[test]
+fn a_stop_leaves_no_page_and_no_end_though_many_faults_are_under_way() {
+    Farm::up().run(
+        r#"for n in {0..19}; do echo old >mnt/1/$n; done
+        truncate -s 1G mnt/1/large{0..99}
+        python3 - $(cat pid/node-0.pid) <<'END'
+import mmap, os, select, signal, sys, threading, time
+def opened(name):
+    fd = os.open(f"mnt/0/{name}", os.O_RDONLY)
+    pages = mmap.mmap(fd, 0, prot=mmap.PROT_READ)
+    pages.madvise(mmap.MADV_RANDOM)
+    return fd, memoryview(pages)
+def succeeds(call, *args):
+    try:
+        return call(*args) >= 0
+    except OSError:
+        return False
+def touch(places):
+    sink = os.memfd_create("sink")
+    for place in places:
+        succeeds(os.write, sink, place)
+        time.sleep(0.02)
+small, large = [opened(n) for n in range(20)], [opened(f"large{n}") for n in range(100)]
+each_page = lambda pages: (pages[at % len(pages) :][:1] for at in range(0, 1 << 30, 4096))
+for _, pages in small + large:
+    threading.Thread(target=touch, args=[each_page(pages)], daemon=True).start()
+time.sleep(1)
+os.write(os.open("mnt/0/frame", os.O_WRONLY | os.O_CREAT), os.urandom(20 << 20))
+daemon = os.pidfd_open(int(sys.argv[1]))
+signal.pidfd_send_signal(daemon, signal.SIGTERM)
+assert select.select([daemon], [], [], 60)[0]
+sink = os.memfd_create("sink")
+for fd, pages in small + large:
+    assert not succeeds(os.write, sink, pages[:1]), "a page is left"
+    assert not succeeds(os.sendfile, sink, fd, len(pages), 1), "an end is left"
+os._exit(0)
+END"#,
+    );
+}

@@ -29,6 +29,7 @@ const WRITES: u64 = 4;
 const ANNOUNCED: u64 = 5;
 const IN_HAND: u64 = 6;
 const LOCKS: u64 = 7;
+const FENCE: u64 = 16;
 const SENT_BACK: u64 = 20;
 /// A tag's upper part holds an inode's kind, or a request's number.
 const KIND_SHIFT: u32 = 8;
@@ -87,6 +88,7 @@ impl Entry {
             }
             Self::Stake { ino, stake: Stake::Writes } => [WRITES, ino.0, 0, 0],
             Self::Stake { ino, stake: Stake::Locks } => [LOCKS, ino.0, 0, 0],
+            Self::Stake { ino, stake: Stake::Fence } => [FENCE, ino.0, 0, 0],
             Self::Announced { ino, version } => [ANNOUNCED, ino.0, version, 0],
             Self::SentBack { thread } => [SENT_BACK, thread.into(), 0, 0],
             Self::InHand { thread, dir } => [IN_HAND, thread.into(), dir.0, 0],
@@ -108,6 +110,7 @@ impl Entry {
             },
             WRITES => Self::Stake { ino: Ino(key), stake: Stake::Writes },
             LOCKS => Self::Stake { ino: Ino(key), stake: Stake::Locks },
+            FENCE => Self::Stake { ino: Ino(key), stake: Stake::Fence },
             ANNOUNCED => Self::Announced { ino: Ino(key), version: first },
             SENT_BACK => Self::SentBack { thread: key as u32 },
             IN_HAND => Self::InHand { thread: key as u32, dir: Node(first) },

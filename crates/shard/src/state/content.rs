@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_wire::{
-    Errno, Ino, SessionId,
+    Errno, Ino, Level, SessionId,
     fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Kind, Piece, Timestamp},
     shard::Detail,
     times::{NANOS_PER_SECOND, Written},
@@ -237,5 +237,10 @@ fn check_extent(draft: &Draft, session: SessionId, ino: Ino, extent: &Extent) ->
     // below its trio's may be only on nodes that a repair has since gone on without.
     let floor = draft.records.floors(session).chunk.max(draft.records.trio_floor(chunk.trio));
     let is_new = chunk.id.session == session && chunk.id.seq >= floor;
-    if is_new { Ok(()) } else { Err(Errno::IO) }
+    match is_new {
+        true => Ok(()),
+        // The sender still has the bytes.
+        false if draft.records.table.level() >= Level(8) => Err(Errno::AGAIN),
+        false => Err(Errno::IO),
+    }
 }

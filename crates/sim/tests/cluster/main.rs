@@ -12,6 +12,7 @@ mod half_alive;
 mod handoffs;
 mod healing;
 mod late_boots;
+mod late_chunks;
 mod later_formats;
 mod leases;
 mod limits;
