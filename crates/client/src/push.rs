@@ -46,6 +46,6 @@ impl Client {
         if !is_done {
             self.0.host.spawn(pushed);
         }
-        is_done || self.contact().is_none()
+        is_done || self.has_lost_touch()
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Session {
     stage: Stage,
     /// It came from the node's last process, and may have expired in between.
     is_inherited: bool,
+    /// A window after the takeover.
+    inherited_until: Time,
     /// The council refuses this node another.
     is_removed: bool,
     window_end: Time,
@@ -84,6 +86,7 @@ impl Client {
     pub(crate) fn inherit_session(&self, id: SessionId) {
         let mut session = self.0.session.borrow_mut();
         (session.id, session.is_inherited) = (Some(id), true);
+        session.inherited_until = self.0.host.now() + WINDOW;
     }
 
     /// Closes the window until [`Self::resume_caching`], and finishes once the kernel has nothing
@@ -247,6 +250,11 @@ impl Client {
         let session = self.0.session.borrow();
         let until = session.heard_until;
         (self.0.host.now() < until).then_some(Contact { until, voids: session.voids })
+    }
+
+    /// A daemon that has just taken a session over has no contact yet, but is not out of touch.
+    pub(crate) fn has_lost_touch(&self) -> bool {
+        self.contact().is_none() && self.0.host.now() >= self.0.session.borrow().inherited_until
     }
 
     pub async fn await_contact(&self) -> Result<Contact> {

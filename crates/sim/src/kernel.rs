@@ -15,7 +15,7 @@ use baton_host::{Gate, Host, Permit, Time, race};
 use baton_wire::{
     Ino, ShardId,
     fs::{Attr, Name},
-    token::Token,
+    token::{Lasting, Token},
 };
 use futures::future::{LocalBoxFuture, join_all};
 
@@ -44,6 +44,7 @@ struct State {
     /// If this is there, refreshes never end, and it counts them.
     stuck_refreshes: Option<Rc<Cell<usize>>>,
     are_recalls_stuck: bool,
+    pushes_take: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +60,10 @@ impl KernelCache {
 
     pub fn stall_refreshes(&self) -> Rc<Cell<usize>> {
         self.state.borrow_mut().stuck_refreshes.get_or_insert_default().clone()
+    }
+
+    pub fn delay_pushes(&self, by: Duration) {
+        self.state.borrow_mut().pushes_take = by;
     }
 
     pub fn stall_recalls(&self) {
@@ -193,6 +198,13 @@ impl baton_client::Kernel for KernelCache {
 
     fn changed(&self, ino: Ino) {
         self.drop_attr(ino);
+    }
+
+    fn push(&self, _: Ino, _: Lasting) -> LocalBoxFuture<'static, ()> {
+        match self.state.borrow().pushes_take {
+            Duration::ZERO => Box::pin(async {}),
+            delay => Box::pin(self.host.sleep(delay)),
+        }
     }
 
     fn forget_all(&self, shard: Option<ShardId>) -> LocalBoxFuture<'static, ()> {

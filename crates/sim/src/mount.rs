@@ -158,6 +158,10 @@ impl Mount {
         self.kernel.stall_recalls();
     }
 
+    pub fn delay_pushes(&self, by: Duration) {
+        self.kernel.delay_pushes(by);
+    }
+
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Outcome<Option<Ino>> {
         let key = (dir, name.clone());
         if let Some(ino) = self.kernel.name(&key) {

@@ -8,7 +8,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    future::pending,
     rc::Rc,
     time::Duration,
 };
@@ -20,7 +19,7 @@ use baton_wire::{
     fs::{Attr, Kind},
     map::ClusterMap,
     shard::{Detail, Refusal},
-    timing::PUSH_LIMIT,
+    timing::{HOLD, PUSH_LIMIT, WINDOW},
     token::{Lasting, Push},
 };
 use futures::{channel::oneshot, future::join_all};
@@ -230,35 +229,40 @@ impl Leader {
             .collect()
     }
 
-    /// Ends once a node counts as silent and its mount is out of touch: only its disk may be of no use.
+    /// Ends once the mount answers nothing, and the council is sure that it is out of touch.
     async fn until_unresponsive(&self, node: NodeId) {
         let is_silent = || self.map.get().nodes.get(&node).is_none_or(|info| info.silent);
         if !self.acquaintances.borrow().mute.contains(&node) {
-            self.map.changed().until(is_silent).await;
+            // The map may be slow to say so of a workstation.
+            let _either_way = self.host().timeout(HOLD, self.map.changed().until(is_silent)).await;
         }
         let nothing = Push(vec![(Ino::default(), Lasting::Owner)]);
-        let asked = self.host().timeout(SILENT_MAY_ANSWER_WITHIN, self.routes.call(node, &nothing));
-        if let Ok(Some(_)) = asked.await {
-            pending().await
+        let ask =
+            || self.host().timeout(SILENT_MAY_ANSWER_WITHIN, self.routes.call(node, &nothing));
+        while let Ok(Some(_)) = ask().await {
+            self.host().sleep(HOLD).await;
         }
         // Without the council's word, the push runs out of attempts.
         self.host().level().reached(IsOutOfTouch::LEVEL).await;
         while !self.map.council().call(&IsOutOfTouch(node)).await {
             self.host().sleep(RETRY).await;
         }
+        self.acquaintances.borrow_mut().mute.insert(node);
     }
 
     /// A silent mount is not revoked: that would not make its kernel let go of these.
     async fn push_to(&self, node: NodeId, push: Push) {
         let is_of_owners = push.0.iter().all(|(_, what)| *what == Lasting::Owner);
         let began = self.host().now();
-        let mut silences = 0;
-        while silences < SILENT_ATTEMPTS {
+        let (mut silences, mut heard) = (0, began);
+        // Attempts fail at once while a mount is reloading.
+        while silences < SILENT_ATTEMPTS || self.host().now() - heard < WINDOW {
             let Some(is_done) = self.routes.call(node, &push).await else {
                 silences += 1;
+                self.host().sleep(RETRY).await;
                 continue;
             };
-            silences = 0;
+            (silences, heard) = (0, self.host().now());
             self.acquaintances.borrow_mut().mute.remove(&node);
             if is_done || is_of_owners && self.host().now() - began >= PUSH_LIMIT {
                 return;

@@ -4,17 +4,18 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeSet,
     rc::Rc,
+    time::Duration,
 };
 
 use baton_sim::name;
 use baton_wire::{
-    Ino, NodeId,
+    Ino, NodeId, Role,
     fs::{Kind, SetAttr},
     shard::{Ask, Query},
     token::{Lasting, Push},
 };
 use baton_world::Verdict;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::{half_alive::mount_on_a_hung_disk, script::*};
 
@@ -144,6 +145,38 @@ fn a_dead_mount_holds_up_only_the_first_move() {
         s.world.isolate(&[A]);
         s.within(3 * SECOND, s.b.announce(dir, Lasting::Place)).await.unwrap();
         s.within(200 * MILLI, s.b.announce(dir, Lasting::Place)).await.unwrap();
+    });
+}
+
+#[test]
+fn no_leader_waits_a_window_for_a_workstation_that_is_out_of_touch_already() {
+    play(async |s| {
+        let dir = s.a.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+        s.world.isolate(&[A]);
+        s.world.sleep(3 * SECOND).await;
+        s.within(SECOND, s.b.announce(dir, Lasting::Place)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_move_waits_for_a_mount_that_has_reloaded_and_is_yet_to_hear_from_the_council() {
+    play(async |s| {
+        let (dir, delay) =
+            (s.a.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap(), 500 * MILLI);
+        s.a.delay_pushes(delay);
+        s.intercept(Verdict::Delay(400 * MILLI), |it| {
+            it.from.node == A && it.to.role == Role::Council
+        });
+        s.reload(A, 10 * MILLI).await;
+        let began = s.world.now();
+        let recover = async {
+            s.world.sleep(delay).await;
+            s.a.delay_pushes(Duration::ZERO);
+            s.release();
+        };
+        let announce =
+            async { s.b.announce(dir, Lasting::Place).await.map(|()| s.world.now() - began) };
+        assert!(join(announce, recover).await.0.unwrap() >= delay);
     });
 }
 
