@@ -75,9 +75,13 @@ impl Client {
         // The kernel is told even of tokens that we no longer have: it may not have dropped them.
         // A file that is opened after this is shown by the leader again.
         let is_watching = self.has_any_open(&tokens);
+        let appends =
+            tokens.iter().any(|it| matches!(it, Token::Inode(ino) if self.is_appender(*ino)));
         let mut forgotten = self.0.kernel.forget(tokens);
         match self.0.host.timeout(ANSWER_WITHIN, &mut forgotten).await {
-            Ok(()) if is_watching => Progress::Watching { expiry: self.0.session.borrow().expiry },
+            Ok(()) if is_watching => {
+                Progress::Watching { expiry: self.0.session.borrow().expiry, appends }
+            }
             Ok(()) => Progress::Done { expiry: self.0.session.borrow().expiry },
             Err(_) => {
                 self.0.host.spawn(forgotten);

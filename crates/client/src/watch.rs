@@ -53,6 +53,9 @@ pub(crate) struct Freshness {
     is_refreshing: bool,
     /// What the answer to our last change said.
     is_mapped_elsewhere: bool,
+    has_appender_elsewhere: bool,
+    /// It has been opened for appending here.
+    appends: bool,
     accounted: Accounted,
     /// A write token under which the other mounts have dropped their pages. They get no more while it is kept.
     purged_under: Option<u64>,
@@ -265,7 +268,10 @@ impl Client {
     pub(crate) fn note_mappers(&self, answer: &Answer) {
         for view in &answer.facts.views {
             if let Some(file) = self.file_if_open(view.attr.ino) {
-                file.with_freshness(|it| it.is_mapped_elsewhere = view.is_mapped);
+                file.with_freshness(|it| {
+                    it.is_mapped_elsewhere = view.is_mapped;
+                    it.has_appender_elsewhere = view.has_appender;
+                });
             }
         }
     }
@@ -274,6 +280,28 @@ impl Client {
     /// kernel's size, where a later store of zeros over them would pass for no store at all.
     pub fn is_mapped_elsewhere(&self, ino: Ino) -> bool {
         self.file_if_open(ino).is_some_and(|file| file.freshness.get().is_mapped_elsewhere)
+    }
+
+    /// If so, an append must be settled before it returns, or the next one there would leave a wrong position.
+    pub fn has_appender_elsewhere(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| file.freshness.get().has_appender_elsewhere)
+    }
+
+    /// The file is open for appending. The leader hears of that in the next `Open`, or when it recalls the file's token.
+    pub fn note_appender(&self, ino: Ino) {
+        self.file_if_open(ino).inspect(|file| file.with_freshness(|it| it.appends = true));
+    }
+
+    /// The same, and it is told now if there is no token to recall.
+    pub async fn declare_appender(&self, ino: Ino) -> Result<Attr> {
+        self.note_appender(ino);
+        self.attr_by(ino, Query::Open { ino, len: None, appends: self.is_appender(ino) }).await
+    }
+
+    /// False also if the cluster's level has no way to say so.
+    pub(crate) fn is_appender(&self, ino: Ino) -> bool {
+        self.0.host.level().get() >= baton_wire::Level(8)
+            && self.file_if_open(ino).is_some_and(|file| file.freshness.get().appends)
     }
 
     /// Waits until no other mount's kernel can serve anything older than our commits.
@@ -490,6 +518,11 @@ impl Client {
         let refresh = async |ino| {
             if self.is_only_open_in_vain(ino) {
                 return None;
+            }
+            if self.is_appender(ino)
+                && self.declare_appender(ino).await == Err(baton_wire::Errno::IO)
+            {
+                return Some(ino);
             }
             let is_unknown = self.file_if_open(ino)?.freshness.get().accounted.here == 0;
             if !is_unknown {

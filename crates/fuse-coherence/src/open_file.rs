@@ -29,6 +29,10 @@ impl OpenFlags {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
     }
 
+    pub fn appends(self) -> bool {
+        self.writes() && self.has(libc::O_APPEND)
+    }
+
     pub fn writes(self) -> bool {
         self.flags & libc::O_ACCMODE != libc::O_RDONLY
     }

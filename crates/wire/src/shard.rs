@@ -72,7 +72,13 @@ pub enum Query {
     /// and covers at least one byte. The leader bounds how far beyond `len` it reaches.
     Read { ino: Ino, offset: u64, len: u64 },
     /// `Read` from the file's start, or with no `len` `Stat`, for a new handle.
-    Open { ino: Ino, len: Option<u64> },
+    Open {
+        ino: Ino,
+        len: Option<u64>,
+        /// See [`View::has_appender`].
+        #[serde(with = "Since::<8>")]
+        appends: bool,
+    },
     /// Gives the [`Facts::page`] of entries whose cookies exceed `after`. Unless it is to have
     /// `names_only`, their tokens and views come too.
     List { dir: Ino, after: u64, names_only: bool },
@@ -191,6 +197,9 @@ pub struct View {
     pub allowance: Allowance,
     #[serde(with = "Since::<8>")]
     pub forfeits: Option<Forfeits>,
+    /// In the answer to a change: another mount has told this leader that it has opened the file for appending.
+    #[serde(with = "Since::<8>")]
+    pub has_appender: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

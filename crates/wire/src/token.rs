@@ -87,7 +87,12 @@ pub enum Progress {
     /// knowing of the expiries up to this number, so the shard logs those fences first (I3).
     Done { expiry: u64 },
     /// The same, from a mount that has some of those files open. It watches them from now on.
-    Watching { expiry: u64 },
+    Watching {
+        expiry: u64,
+        /// It has opened one of them for appending.
+        #[serde(with = "crate::Since::<8>")]
+        appends: bool,
+    },
     /// Ask again. The number rises whenever the holder gets some of its data stored.
     Working(u64),
     /// That session is not this mount's. Its kernel may outlive it, so this returns nothing.

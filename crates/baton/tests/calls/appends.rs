@@ -330,6 +330,34 @@ fn a_hidden_append_that_begins_during_a_lapse_need_not_be_made_again() {
 
 /// An open bug: the kernel adds the length to its own offset, and a `WRITE`'s reply has no other.
 #[test]
+fn appends_that_overlap_in_time_leave_different_positions() {
+    let cluster = Cluster::up();
+    let logs = [1, 2].map(|node| appender(&cluster.mount(node).join("f")));
+    let append = |mut log: &File| log.write_all(b"x").and_then(|()| log.stream_position()).unwrap();
+    let mut positions = thread::scope(|scope| {
+        let run = |log| scope.spawn(move || Vec::from_iter((0..200).map(|_| append(log))));
+        logs.each_ref().map(run).map(|it| it.join().unwrap()).concat()
+    });
+    positions.sort();
+    assert!(positions.into_iter().eq(1..=400));
+}
+
+#[test]
+fn nodes_that_take_turns_at_a_log_get_true_positions_with_no_sync() {
+    let cluster = Cluster::up();
+    let (mut logs, mut end) = (Vec::new(), 0);
+    for node in 0..3 {
+        logs.push(appender(&cluster.mount(node).join("f")));
+        // Long runs are buffered.
+        for (mut log, _) in logs.iter().flat_map(|log| (0..30).map(move |it| (log, it))) {
+            log.write_all(&[b'x'; 300]).unwrap();
+            end += 300;
+            assert_eq!(log.stream_position().unwrap(), end);
+        }
+    }
+}
+
+#[test]
 fn the_position_after_an_append_is_the_end_of_its_record() {
     let cluster = Cluster::up();
     let [mut mine, mut theirs] = [1, 2].map(|node| appender(&cluster.mount(node).join("f")));

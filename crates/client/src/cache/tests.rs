@@ -37,6 +37,7 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         write_floor: 0,
         is_watched: false,
         is_mapped: false,
+        has_appender: false,
         is_private: false,
         allowance: Default::default(),
         forfeits: None,

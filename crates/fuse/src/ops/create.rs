@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use baton_fuse_coherence::{Caches, OpenFlags};
+use baton_fuse_coherence::{Caches, Need, OpenFlags};
 use baton_fuse_proto::{
     abi,
     request::{Request, UNKNOWN_THREAD},
@@ -109,12 +109,30 @@ impl Filesystem {
                 }
                 Err(error) => return Err(error),
             };
+            let attr = match flags.appends() {
+                true => Box::pin(self.declare_appender(attr, opened.handle)).await?,
+                false => attr,
+            };
             self.answer_entry(request, name, Some(&attr), Occasion::Made, opened.as_bytes())?;
             // The reply has counted the kernel's reference, so ours can go.
             self.caches.forgotten(attr.ino.into(), 1);
             return Ok(());
         }
         Err(Errno::STALE)
+    }
+
+    /// Gives the attributes for the reply, or else undoes the `open`.
+    async fn declare_appender(&self, Attr { ino, .. }: Attr, handle: u64) -> Result<Attr> {
+        let since = self.caches.now();
+        let declared = async {
+            self.tellable(self.client.declare_appender(ino).await?, since, Need::Reply).await
+        };
+        let attr = declared.await;
+        if attr.is_err() {
+            self.close(ino, handle).await;
+            self.caches.forgotten(ino.into(), 1);
+        }
+        attr
     }
 
     /// Whether a lookup in a busy directory may find nothing without asking. The answer gets no

@@ -73,7 +73,7 @@ impl Filesystem {
         // For `CREATE` the kernel has the directory locked, and for `OPEN` nothing.
         let (attr, handle) = match flags.has(libc::O_CREAT) {
             true => self.client.open(ino, flags.access()).await?,
-            false => self.client.open_after_writer(ino, flags.access()).await?,
+            false => self.client.open_after_writer(ino, flags.access(), flags.appends()).await?,
         };
         self.await_releases(request, ino, Use::of(flags)).await;
         if flags.may_store() {
@@ -182,7 +182,7 @@ impl Filesystem {
         self.done(request)
     }
 
-    async fn close(&self, ino: Ino, handle: u64) {
+    pub(super) async fn close(&self, ino: Ino, handle: u64) {
         if let Some(file) = self.files.borrow_mut().remove(&handle) {
             self.caches.enter_handle(handle, ino, file, false);
             self.caches.remove_handle(ino, file.flags);

@@ -70,7 +70,12 @@ impl Filesystem {
         // The kernel's offset for an append is only its own idea of the size.
         let place = async |data| self.place((request, args), (data, rest), ends, file.direct).await;
         let (mut hold, mut locked_page) = (None, None);
-        let will_settle = || asks_for_sync || self.client.is_mapped_elsewhere(ino);
+        let is_append = args.flags as i32 & libc::O_APPEND != 0;
+        let others_need_it = || {
+            self.client.is_mapped_elsewhere(ino)
+                || is_append && self.client.has_appender_elsewhere(ino)
+        };
+        let will_settle = || asks_for_sync || others_need_it();
         if file.direct {
             self.save_earlier_stores(ino, args).await;
         }
@@ -101,7 +106,7 @@ impl Filesystem {
                 && !(file.direct && will_settle())
                 && !self.barriers.cover_committed(ino).await;
         let fsync_follows = asks_for_sync && !file.direct;
-        if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && !fsync_follows {
+        if (is_synchronous || others_need_it()) && !fsync_follows {
             // Other nodes' refreshes may need the token.
             hold = None;
             let has_sequel = Box::pin(self.is_sure_of_sequel(request, args)).await;

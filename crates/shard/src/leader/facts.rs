@@ -180,6 +180,9 @@ impl<'a> Report<'a> {
             write_floor,
             is_watched,
             is_mapped,
+            has_appender: self.answers_change
+                && self.leader.host().level().get() >= Level(8)
+                && self.leader.has_appender(attr.ino, self.session),
             is_private,
             allowance: allowance.unwrap_or_default(),
             forfeits: (is_file && counts_forfeits).then(|| self.records.forfeits(inode)),

@@ -47,7 +47,12 @@ impl Leader {
             }
             Query::KeepAlive { inos } => Ok(self.keep_alive(session, inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
-            Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
+            Query::Open { ino, len, appends } => {
+                if appends {
+                    self.watch_for_appender(ino, session);
+                }
+                return self.open(session, !ask.confirm, ino, len).await;
+            }
             Query::Close { ino, seen } => Ok(self.close(session, ino, seen).await),
             Query::Watch { inos } => Ok(self.watch(session, &inos)),
             Query::Claim { ino, number } => Ok(self.claim(session, ino, number).await?),

@@ -157,8 +157,8 @@ impl Leader {
         loop {
             let pause = self.host().now() + RETRY;
             match self.call_or_revoke(session, recall.stamp.serial, recall).await {
-                Some(done @ (Progress::Done { expiry } | Progress::Watching { expiry })) => {
-                    self.watchers.recalled(recall, matches!(done, Progress::Watching { .. }));
+                Some(done @ (Progress::Done { expiry } | Progress::Watching { expiry, .. })) => {
+                    self.watchers.recalled(recall, &done);
                     return self.know_expiry(expiry).await;
                 }
                 Some(Progress::Working(_)) if self.host().now() - started < WORKING_MAX => {}

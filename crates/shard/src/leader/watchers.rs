@@ -22,7 +22,7 @@ use baton_wire::{
     Call, Ino, NodeId, SessionId,
     fs::Attr,
     shard::Detail,
-    token::{Purge, Recall, Refresh, Refreshed, Token},
+    token::{Progress, Purge, Recall, Refresh, Refreshed, Token},
 };
 use futures::future::join_all;
 
@@ -56,6 +56,8 @@ struct Watch {
     was_asked: bool,
     /// It may have the file open, and has not merely been shown it. Only a watch of the leader's own mount is sure to say so.
     may_be_open: bool,
+    /// It has opened the file for appending.
+    appends: bool,
 }
 
 impl Watchers {
@@ -67,17 +69,17 @@ impl Watchers {
     }
 
     /// The session has answered this recall, and said whether it has any of those files open.
-    pub fn recalled(&self, recall: &Recall, is_open: bool) {
+    pub fn recalled(&self, recall: &Recall, answer: &Progress) {
         for token in recall.tokens.iter().filter(|token| matches!(token, Token::Inode(_))) {
-            match is_open {
-                true => {
+            match answer {
+                Progress::Watching { appends, .. } => {
                     self.add(token.ino(), recall.session, recall.stamp.serial, true);
                     let mut watches = self.watches.borrow_mut();
-                    watches
-                        .entry((token.ino(), recall.session))
-                        .and_modify(|it| it.was_asked = true);
+                    watches.entry((token.ino(), recall.session)).and_modify(|it| {
+                        (it.was_asked, it.appends) = (true, it.appends || *appends)
+                    });
                 }
-                false => self.remove((token.ino(), recall.session), recall.stamp.serial),
+                _ => self.remove((token.ino(), recall.session), recall.stamp.serial),
             }
         }
     }
@@ -160,6 +162,18 @@ impl Leader {
     /// before proposing, so that whoever sees the change also finds the watch.
     pub(super) fn watch_for_author(&self, ino: Ino, author: SessionId) {
         self.watchers.add(ino, author, self.tokens.borrow_mut().next_serial(), false);
+    }
+
+    pub(super) fn watch_for_appender(&self, ino: Ino, session: SessionId) {
+        self.watch(session, &[ino]);
+        self.watchers.watches.borrow_mut().entry((ino, session)).and_modify(|it| it.appends = true);
+    }
+
+    /// Whether another session's kernel may take its own size for the offset of an append.
+    pub(super) fn has_appender(&self, ino: Ino, asker: SessionId) -> bool {
+        self.watchers.watches.borrow().range(keys_of(ino)).any(|((_, session), watch)| {
+            watch.appends && *session != asker && !self.is_void(*session, watch.serial)
+        })
     }
 
     /// Most watches of a shared log are those of its last appenders, who have closed it. Asking them
