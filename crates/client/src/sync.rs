@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use baton_wire::{
-    Errno, Level,
+    Errno, Ino, Level,
     shard::Query,
     token::{Forfeits, SaveStores, Saving, Stamp},
 };
@@ -76,6 +76,24 @@ impl Client {
             seen = self.sight_at_leader(file).await?;
         }
         Ok(granted_at().unwrap_or(seen.version))
+    }
+
+    /// Call it before setting a file's mtime, which the saving of earlier stores would replace.
+    pub async fn save_others_stores(&self, ino: Ino) -> Result<()> {
+        // With the write token, the answer to our last change has said whether there is an owner.
+        if self.0.host.level().get() < Forfeits::LEVEL
+            || self.has_write_token_unasked(ino) && !self.is_mapped_elsewhere(ino)
+        {
+            return Ok(());
+        }
+        let is_mapped = match self.cached(ino, |it| Some(it.is_mapped)) {
+            Some(is_mapped) => is_mapped,
+            None => view_of(&self.ask(ino.shard(), Query::Stat { ino }).await?, ino)?.is_mapped,
+        };
+        if is_mapped {
+            self.ask(ino.shard(), Query::SaveStores { ino, nonce: self.0.host.random() }).await?;
+        }
+        Ok(())
     }
 
     fn sight_in_cache(&self, file: &File) -> Option<Sighting> {

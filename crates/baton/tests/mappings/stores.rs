@@ -817,3 +817,17 @@ fn saving_a_store_leaves_the_time_that_its_node_has_shown() {
     mapping.sync();
     assert_eq!(modified(), shown);
 }
+
+#[test]
+fn saving_a_store_leaves_a_time_that_another_node_has_set_since() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("output"));
+    fs::write(&here, [0; PAGE]).unwrap();
+    let file = updater(&here);
+    let mapping = Mapping::to_write(&file, PAGE);
+    mapping.store(0, 1);
+    File::open(&there).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    mapping.sync();
+    assert_eq!(fs::metadata(&there).unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+    assert_eq!(fs::read(&there).unwrap()[0], 1);
+}

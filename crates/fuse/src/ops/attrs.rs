@@ -179,6 +179,9 @@ impl Filesystem {
         if set.mtime.is_some() {
             // Or the write-back of earlier stores would replace this time.
             self.save_stores(request).await;
+            if self.caches.with_inode(request.ino, |it| it.told().kind) == Some(Kind::File) {
+                self.client.save_others_stores(request.ino).await?;
+            }
         }
         let attr = self.set_attr_for(request, set).await?;
         // If this reply raised the size, its caller would clear a page that a first fault may just have filled.
