@@ -1,4 +1,4 @@
-# M11: `ETXTBSY` and file leases know only of one node (changes now break read leases; the rest is a departure)
+# M11: `ETXTBSY` and file leases knew only of one node (partly fixed)
 
 Found by a tester of the mount.
 
@@ -6,10 +6,19 @@ Found by a tester of the mount.
 
 **Cause.** Each kernel keeps its own count of writers, and checks both against that.
 
-An `execve` does reach the daemon, as an open with a mark. But to refuse writers, the file's leader would have to keep a new kind of lock for each running program, through changes of leader, and every open for writing would have to ask it.
-That was not tried, since [POSIX does not ask for it](checking-the-departures.md). The rest of this page is about leases.
+## `ETXTBSY`
 
-**Tests.** `small_print`: `a_program_that_runs_on_one_node_cannot_be_opened_for_writing_on_another` and `a_read_lease_is_refused_while_another_node_has_the_file_open_for_writing`. Both are expected to fail.
+**Fix,** from level 8. An `execve` reaches the daemon as an open with a mark. The mount counts that use, or a writer's, and then has the file's leader ask the other mounts that hold its token or watch it (`shard/src/leader/programs.rs`).
+Of two that race, at least one finds the other. The leader remembers that a program has no writer until one asks or the inode changes, so a farm's starts are not each put to the whole farm.
+
+A lock in the log for each running program was the other option. It would hold while a node is out of touch, but costs two commits for each run, and a dead node's programs could not be replaced for a lease.
+
+**Cost.** One round trip for each `execve`. Opening an existing file with an `x` bit for writing asks its other users twice. Either can wait a window for a silent mount. Other files cost nothing. None of this was timed.
+
+**What is left.** A mount that is out of touch is not waited for. Nor is anybody asked about a file with no `x` bit left.
+
+**Tests.** `small_print`: `a_program_that_runs_on_one_node_cannot_be_opened_for_writing_on_another` and `a_program_is_busy_on_other_nodes_just_while_it_is_written_or_run` failed before.
+The rest of this page is about leases, for which `a_read_lease_is_refused_while_another_node_has_the_file_open_for_writing` is expected to fail.
 
 ## What decides a lease
 

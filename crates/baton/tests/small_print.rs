@@ -157,6 +157,30 @@ fn a_program_that_runs_on_one_node_cannot_be_opened_for_writing_on_another() {
 }
 
 #[test]
+fn a_program_is_busy_on_other_nodes_just_while_it_is_written_or_run() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("sleep"));
+    let (start, open) =
+        (|| Command::new(&here).arg("60").spawn(), || File::options().write(true).open(&there));
+    for _ in 0..5 {
+        cluster.sh("cp /bin/sleep mnt/2/sleep; mnt/0/sleep 0");
+        let writer = open().unwrap();
+        assert_eq!(
+            start().map(|mut it| it.kill()).unwrap_err().raw_os_error(),
+            Some(libc::ETXTBSY)
+        );
+        drop(writer);
+        let mut program = start().unwrap();
+        cluster.sh(r#"python3 -c 'import errno, os
+for change in lambda it: os.truncate(it, 0), lambda it: open(it, "w"):
+    try: assert False, change("mnt/3/sleep")
+    except OSError as error: assert error.errno == errno.ETXTBSY, error'
+            cmp /bin/sleep mnt/4/sleep"#);
+        program.kill().and_then(|()| program.wait()).unwrap();
+    }
+}
+
+#[test]
 fn a_read_lease_is_refused_while_another_node_has_the_file_open_for_writing() {
     let cluster = Cluster::up();
     let _writer = File::create(cluster.mount(0).join("file")).unwrap();

@@ -85,6 +85,11 @@ pub trait Kernel {
         Box::pin(ready(()))
     }
 
+    /// Whether a program has the file open for that use, and not merely a release is on its way.
+    fn is_in_use(&self, _ino: Ino, _what: baton_wire::token::Use) -> LocalBoxFuture<'static, bool> {
+        Box::pin(ready(false))
+    }
+
     /// Finishes once the client has been given every request that the kernel has queued by now.
     fn caught_up(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(ready(()))

@@ -42,6 +42,7 @@ mod patch;
 mod patience;
 mod pieces;
 mod prefetch;
+mod programs;
 mod push;
 mod read;
 mod read_ahead;

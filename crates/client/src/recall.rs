@@ -7,8 +7,8 @@ use baton_wire::{
     shard::Query,
     timing::HOLD,
     token::{
-        Census, Progress, Purge, Push, Recall, RecallWrite, Refresh, SaveStores, Stamp, Token,
-        YieldPages,
+        Census, InUse, Progress, Purge, Push, Recall, RecallWrite, Refresh, SaveStores, Stamp,
+        Token, YieldPages,
     },
 };
 
@@ -47,7 +47,10 @@ impl Client {
         self.0.rpc.serve(move |_, request| client.clone().on_save_stores(request));
         let client = self.clone();
         self.0.rpc.serve(move |_, purge| client.clone().on_purge(purge));
+        let client = self.clone();
+        self.0.rpc.serve(move |_, request| client.clone().on_in_use(request));
         for method in [
+            InUse::METHOD,
             Recall::METHOD,
             RecallWrite::METHOD,
             Refresh::METHOD,

@@ -117,6 +117,13 @@ impl Kernel for Link {
         })
     }
 
+    fn is_in_use(&self, ino: Ino, what: baton_wire::token::Use) -> LocalBoxFuture<'static, bool> {
+        match self.filesystem.get().and_then(Weak::upgrade) {
+            Some(filesystem) => Box::pin(async move { filesystem.is_in_use(ino, what).await }),
+            None => Box::pin(async { false }),
+        }
+    }
+
     fn yield_pages(&self, ino: Ino, bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {
         match self.caches() {
             Some(caches) => Box::pin(caches.yield_pages(ino, bytes)),

@@ -21,7 +21,7 @@ use baton_wire::{
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
     snapshot::{AwaitSnapshot, ListChanged, ReadPast},
     timing::{HOLD, PULSE_EVERY},
-    token::{Purge, Push, Recall, RecallWrite, Refresh, YieldPages},
+    token::{InUse, Purge, Push, Recall, RecallWrite, Refresh, YieldPages},
 };
 use futures::future::join_all;
 
@@ -233,6 +233,7 @@ impl ShardRole {
         relay::serve::<YieldPages>(&rpc);
         relay::serve::<Push>(&rpc);
         relay::serve::<Purge>(&rpc);
+        relay::serve::<InUse>(&rpc);
         relay::serve_for::<ReadPast>(&rpc, &[Role::Mount, Role::Admin]);
 
         self.around.rpc.serve(move |from, detour: Detour| {

@@ -38,6 +38,7 @@ impl Errno {
     pub const RANGE: Self = Self(libc::ERANGE);
     pub const ROFS: Self = Self(libc::EROFS);
     pub const STALE: Self = Self(libc::ESTALE);
+    pub const TXTBSY: Self = Self(libc::ETXTBSY);
     pub const XDEV: Self = Self(libc::EXDEV);
 }
 

@@ -84,6 +84,7 @@ impl Limits {
             | Query::List { .. }
             | Query::Xattrs { .. }
             | Query::Headroom { .. }
+            | Query::Use { .. }
             | Query::TestLock { .. }
             | Query::AwaitLock { .. }
             | Query::AwaitOwner { .. }

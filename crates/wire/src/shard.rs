@@ -121,6 +121,8 @@ pub enum Query {
     /// From level 8: succeeds once any other owner of the file has carried out a
     /// [`SaveStores`](crate::token::SaveStores), or its lease has ended. Only a retry repeats `nonce`.
     SaveStores { ino: Ino, nonce: u64 },
+    /// From level 8: gives `ETXTBSY` if another mount has the file open for the other use.
+    Use { ino: Ino, what: crate::token::Use },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

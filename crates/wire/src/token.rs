@@ -119,6 +119,31 @@ pub struct Purge {
 }
 call!(305, Mount, Purge => Refreshed);
 
+/// The two uses of a file that exclude each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Use {
+    Run,
+    Write,
+}
+
+impl Use {
+    /// From this level they do so across mounts.
+    pub const LEVEL: crate::Level = crate::Level(8);
+
+    pub fn other(self) -> Self {
+        if self == Self::Run { Self::Write } else { Self::Run }
+    }
+}
+
+/// Asks a mount whether it has the file open for that use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InUse {
+    pub session: SessionId,
+    pub ino: Ino,
+    pub what: Use,
+}
+call!(345, Mount, InUse => Refreshed);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refreshed {
     /// The other files are closed, and will be brought up to date when they are opened.

@@ -91,6 +91,7 @@ fn golden_public_messages() {
         token::YieldPages,
         token::SaveStores,
         token::Purge,
+        token::InUse,
         token::Census,
         token::AwaitReleases
     ];

@@ -16,7 +16,11 @@ use baton_wire::{
     fs::{Attr, SetAttr},
 };
 
-use super::{Filesystem, Result, programs::Use, rights::Act};
+use super::{
+    Filesystem, Result,
+    programs::{Use, use_of},
+    rights::Act,
+};
 
 /// How long after a recall or a truncation a file is opened past the page cache.
 const COOL_DOWN: Duration = Duration::from_secs(5);
@@ -75,15 +79,22 @@ impl Filesystem {
             true => self.client.open(ino, flags.access()).await?,
             false => self.client.open_after_writer(ino, flags.access(), flags.appends()).await?,
         };
-        self.await_releases(request, ino, Use::of(flags)).await;
+        // A writer asks before it is counted too, or its vain attempts would fail others' `execve`.
+        let admitted =
+            self.check_other_nodes(&attr, use_of(flags).filter(|it| *it == Use::Write)).await;
+        self.await_releases(request, ino, use_of(flags)).await;
         if flags.may_store() {
             self.caches.outwait_unclaimed_knocks(ino).await;
         }
-        if let Err(error) = self.uses.check(ino, Use::of(flags)) {
+        if let Err(error) = admitted.and(self.uses.check(ino, use_of(flags))) {
             self.client.release(handle).await;
             return Err(error);
         }
         let opened = self.adopt(request, &attr, handle, flags);
+        if let Err(error) = self.check_other_nodes(&attr, use_of(flags)).await {
+            self.close(ino, opened.handle).await;
+            return Err(error);
+        }
         if flags.reads()
             && let Err(error) = self.caches.outwait_unheld_truncation(ino).await
         {

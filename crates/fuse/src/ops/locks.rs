@@ -44,7 +44,17 @@ impl PageReads {
 
     /// Waits for the handle's reads that came before this request.
     pub(super) async fn await_earlier(&self, handle: u64, request: &Request) {
-        let earlier = (handle, 0)..(handle, request.unique);
+        self.await_below(handle, request.unique).await;
+    }
+
+    /// Waits for those that are under way now.
+    pub(super) async fn await_present(&self, handle: u64) {
+        let last = self.unanswered.borrow().range(..=(handle, u64::MAX)).next_back().copied();
+        self.await_below(handle, last.map_or(0, |(_, unique)| unique + 1)).await;
+    }
+
+    async fn await_below(&self, handle: u64, unique: u64) {
+        let earlier = (handle, 0)..(handle, unique);
         self.answered
             .until(|| self.unanswered.borrow().range(earlier.clone()).next().is_none())
             .await;

@@ -1,6 +1,6 @@
-//! `ETXTBSY`: no file is both run and written on one node.
+//! `ETXTBSY`: no file is both run and written.
 //!
-//! Linux would see to that itself, but from 6.14 on not for a file under a permission mark such as the
+//! On one node Linux would see to that itself, but from 6.14 on not for a file under a permission mark such as the
 //! [gate](baton_fuse_sys::gate). A program's file stays open, through the handle of its `execve`, for as
 //! long as it runs.
 
@@ -9,20 +9,13 @@ use std::cell::RefCell;
 use baton_fuse_coherence::OpenFlags;
 use baton_fuse_proto::request::Request;
 use baton_host::Map;
-use baton_wire::{Errno, Ino};
+pub use baton_wire::token::Use;
+use baton_wire::{Errno, Ino, fs::Attr};
 
 use super::{Filesystem, Result};
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Use {
-    Run,
-    Write,
-}
-
-impl Use {
-    pub fn of(flags: OpenFlags) -> Option<Self> {
-        if flags.runs() { Some(Self::Run) } else { flags.writes().then_some(Self::Write) }
-    }
+pub fn use_of(flags: OpenFlags) -> Option<Use> {
+    if flags.runs() { Some(Use::Run) } else { flags.writes().then_some(Use::Write) }
 }
 
 /// The handles of each file that have each use.
@@ -31,14 +24,14 @@ pub struct Uses(RefCell<Map<(Ino, Use), Vec<u64>>>);
 
 impl Uses {
     pub fn add(&self, ino: Ino, handle: u64, flags: OpenFlags) {
-        if let Some(what) = Use::of(flags) {
+        if let Some(what) = use_of(flags) {
             self.0.borrow_mut().entry((ino, what)).or_default().push(handle);
         }
     }
 
     pub fn remove(&self, ino: Ino, handle: u64, flags: OpenFlags) {
         let mut uses = self.0.borrow_mut();
-        if let Some(what) = Use::of(flags)
+        if let Some(what) = use_of(flags)
             && let Some(handles) = uses.get_mut(&(ino, what))
         {
             handles.retain(|it| *it != handle);
@@ -54,12 +47,11 @@ impl Uses {
 
     /// Fails if the file has the other use. Await nothing between this and counting a new handle.
     pub fn check(&self, ino: Ino, what: Option<Use>) -> Result {
-        self.against(ino, what).map_or(Ok(()), |_| Err(Errno(libc::ETXTBSY)))
+        self.against(ino, what).map_or(Ok(()), |_| Err(Errno::TXTBSY))
     }
 
     fn against(&self, ino: Ino, what: Option<Use>) -> Option<Vec<u64>> {
-        let other = if what? == Use::Run { Use::Write } else { Use::Run };
-        self.0.borrow().get(&(ino, other)).cloned()
+        self.0.borrow().get(&(ino, what?.other())).cloned()
     }
 }
 
@@ -76,6 +68,34 @@ impl Filesystem {
 
     pub(super) async fn check_not_running(&self, request: &Request, ino: Ino) -> Result {
         self.await_releases(request, ino, Some(Use::Write)).await;
-        self.uses.check(ino, Some(Use::Write))
+        self.uses.check(ino, Some(Use::Write))?;
+        if self.uses.handles(ino, Use::Write).is_empty()
+            && let Some(attr) = self.caches.with_inode(ino, |inode| *inode.told())
+        {
+            self.check_other_nodes(&attr, Some(Use::Write)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if another node has the other use. A file that nobody may run costs nothing.
+    pub(super) async fn check_other_nodes(&self, attr: &Attr, what: Option<Use>) -> Result {
+        match what {
+            Some(what) if attr.mode & 0o111 != 0 => {
+                Box::pin(self.client.check_use(attr.ino, what)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn is_in_use(&self, ino: Ino, what: Use) -> bool {
+        let handles = self.uses.handles(ino, what);
+        if handles.is_empty() {
+            return false;
+        }
+        for handle in handles {
+            self.page_reads.await_present(handle).await;
+        }
+        self.caches.door.pass_queue().await;
+        !self.uses.handles(ino, what).is_empty()
     }
 }

@@ -16,6 +16,7 @@ mod opens;
 mod orphans;
 mod pages;
 mod participant;
+mod programs;
 mod pushes;
 mod query;
 mod quotas;
@@ -131,6 +132,7 @@ pub struct Leader {
     /// The files to whose queues a waiter is coming back.
     returning: Waits<Ino>,
     yielding: RefCell<Yielding>,
+    programs: programs::Programs,
     lock_turns: RefCell<Map<Ino, baton_host::Gate>>,
     known_queues: RefCell<KnownQueues>,
     /// Notified just before each proposal, so that whoever it wakes can share the sync.
@@ -202,6 +204,7 @@ impl Leader {
             heirs: Waits::default(),
             passable: RefCell::default(),
             returning: Waits::default(),
+            programs: Default::default(),
             yielding: RefCell::default(),
             lock_turns: RefCell::default(),
             known_queues: RefCell::default(),

@@ -62,6 +62,7 @@ impl Leader {
             Query::Purge { ino } => Ok(self.purge(session, ino).await),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             Query::Push { ino, what } => Ok(self.push(session, ino, what).await?),
+            Query::Use { ino, what } => self.admit_use(session, ino, what).await?,
             Query::Headroom { ino } => Ok(self.show_headroom(ino).await),
             Query::Prefetch { dir } => match self.prefetch(session, !ask.confirm, dir) {
                 Some(answer) => return Ok(answer),

@@ -149,6 +149,13 @@ impl Leader {
         self.knows_watchers(ino).then(|| sessions.map(|it| it.node).collect())
     }
 
+    pub(super) fn watchers_of(&self, ino: Ino) -> Vec<SessionId> {
+        let watches = self.watchers.watches.borrow();
+        let live =
+            watches.range(keys_of(ino)).filter(|(key, watch)| !self.is_void(key.1, watch.serial));
+        live.map(|((_, session), _)| *session).collect()
+    }
+
     /// The other sessions that watch the file, and may be showing less than this version.
     fn watchers_before(&self, ino: Ino, asker: SessionId, version: u64) -> Vec<SessionId> {
         let watches = self.watchers.watches.borrow();
@@ -285,7 +292,7 @@ impl Leader {
     /// A mount that is at work is waited for however long it takes, since it is in touch, and so its
     /// kernel goes on serving. A silent one is revoked. Its supervisor drops the pages as its window ends.
     /// Gives the files that it has open, and none if it has been revoked.
-    async fn ask_to_refresh(
+    pub(super) async fn ask_to_refresh(
         self: &Rc<Self>,
         session: SessionId,
         request: &(impl Call<Reply = Refreshed> + Clone),
