@@ -19,6 +19,12 @@ const RECLAIM_TIME: Duration = Duration::from_secs(4);
 /// cache leaves, and more than a store does.
 const MARGIN_SHARE: u64 = 13;
 const MARGIN_MAX: u64 = 8 << 30;
+/// Three copies of this share of the margins take an eighth of them.
+const TRIFLE_SHARE: u64 = 24;
+
+fn margin(capacity: u64) -> u64 {
+    MARGIN_MAX.min(capacity / MARGIN_SHARE)
+}
 
 /// What each shard last told this leader.
 #[derive(Default)]
@@ -109,7 +115,7 @@ impl Leader {
             if self.most_shards_are_cramped() {
                 // Nothing that any of them has can be deleted.
                 self.drop_for_room(usize::MAX).await;
-            } else if lacks_room && pinned > 0 {
+            } else if lacks_room && pinned > self.trifle() {
                 self.drop_for_room(1).await;
             } else if !lacks_room && let Some(command) = self.due(self.host().now() - since) {
                 let _ = self.commit(command).await;
@@ -148,13 +154,20 @@ impl Leader {
         }
     }
 
+    /// Snapshots that keep no more than this are not worth dropping: the disks would be as full without them.
+    fn trifle(&self) -> u64 {
+        let (state, roster) = (self.council.state(), self.roster.borrow());
+        let stores = state.map().nodes.iter().filter(|(_, it)| it.is_storage_member());
+        let margins =
+            stores.filter_map(|(node, _)| Some(margin(roster.last_report(*node)?.capacity)));
+        margins.sum::<u64>() / TRIFLE_SHARE
+    }
+
     /// A few disks that other programs have filled must not cost the whole tree its past.
     fn most_disks_lack_room(&self) -> bool {
         let (state, roster) = (self.council.state(), self.roster.borrow());
         let lacks_room = |node| {
-            roster
-                .last_report(node)
-                .is_some_and(|it| it.full || it.free < MARGIN_MAX.min(it.capacity / MARGIN_SHARE))
+            roster.last_report(node).is_some_and(|it| it.full || it.free < margin(it.capacity))
         };
         let stores =
             state.map().nodes.iter().filter(|(_, it)| it.stores && it.standing == Standing::Active);

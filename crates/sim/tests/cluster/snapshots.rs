@@ -299,6 +299,32 @@ fn full_disks_cost_the_scheduled_snapshots_and_never_a_named_one() {
 }
 
 #[test]
+fn a_job_that_fills_the_disks_costs_no_snapshot_that_keeps_little() {
+    play_once(0, async |stage| {
+        for node in (0..5).map(NodeId) {
+            let faults = DiskFaults { capacity: 120 << 20, ..Default::default() };
+            stage.world.set_disk_faults(node, faults);
+        }
+        let put =
+            async |file: &str, size| stage.a.put(ROOT, &name(file), 0, vec![7; size].into()).await;
+        put("scene", 200_000).await.unwrap();
+        stage.until(|status| status.snapshots.scheduled == 1).await;
+        stage.a.remove(ROOT, &name("scene"), false).await.unwrap();
+        let mut frames = 0;
+        while put(&frames.to_string(), 1 << 20).await.is_ok() {
+            frames += 1;
+        }
+        stage.within(10 * SECOND, stage.until(|status| status.snapshots.lacks_room)).await;
+        stage.world.sleep(MINUTE).await;
+        assert_eq!(stage.status().await.snapshots.scheduled, 1);
+        for frame in 0..frames {
+            stage.a.remove(ROOT, &name(&frame.to_string()), false).await.unwrap();
+        }
+        stage.within(MINUTE, stage.until(|status| !status.snapshots.lacks_room)).await;
+    });
+}
+
+#[test]
 fn full_disks_cost_no_snapshot_while_the_schedule_is_off() {
     // Large files fill the stores, and small ones the shards.
     for (capacity, size) in [(120 << 20, 1 << 20), (64 << 20, 10_000)] {
