@@ -10,7 +10,14 @@
 
 **Cost.** A full cluster then stays full until snapshots are deleted, or the schedule is turned on.
 
-**What is left.** With the schedule on, filling the cluster still drops the scheduled snapshots. A floor of recent ones was considered, and not built. Any one snapshot has all the old files,
-so deleting those would free nothing, and the manual promises that a full cluster can delete and recover. A floor that gave way to deletions would give way at once on a working farm.
-
 **Test.** `full_disks_cost_no_snapshot_while_the_schedule_is_off`.
+
+## With the schedule on
+
+A job that filled the cluster cost every scheduled snapshot that kept a single byte, though dropping them made no room. Now they are dropped only while they take over an eighth of the disks' margin,
+which is 133 GiB of files at 400 nodes. So the latest ones stay. The test is `a_job_that_fills_the_disks_costs_no_snapshot_that_keeps_little`. The cost is that deleting less than that of old files frees nothing.
+
+A floor was built too ("Never drop the latest scheduled snapshot for room"), and taken out. Any one snapshot has all the old files, so deleting those freed nothing:
+in the simulator's `full_disks_cost_the_scheduled_snapshots_and_never_a_named_one` the cluster stayed full. A farm that cannot write until an operator comes is the worse bug.
+
+**What is left.** Snapshots that keep more than that are dropped, and all are once small files have filled most shards.

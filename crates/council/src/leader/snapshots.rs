@@ -144,9 +144,7 @@ impl Leader {
     /// Drops the oldest so many scheduled ones, or deleting files would free nothing for a month.
     async fn drop_for_room(&self, count: usize) {
         let snapshots = self.council.state().map().snapshots.clone().into_iter();
-        let mut scheduled = Vec::from_iter(snapshots.filter(|(_, it)| it.is_scheduled));
-        scheduled.pop();
-        let doomed = scheduled.into_iter().take(count);
+        let doomed = snapshots.filter(|(_, it)| it.is_scheduled).take(count);
         let (numbers, names): (Vec<_>, Vec<_>) =
             doomed.map(|(number, it)| (number, it.name)).unzip();
         if !numbers.is_empty() {
