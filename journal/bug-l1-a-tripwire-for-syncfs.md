@@ -19,6 +19,8 @@ That rests on the kernel's inner order, so each daemon tries it once. If no `SET
 | Commit each write before 6.16 | Writes of 4 KiB had taken 35 times as long, and stores would still be missed. |
 | Keep the old barrier up beside mappings | A thread would sleep uninterruptibly for as long, and every dirty page would be saved four times a second. Not built. |
 
+On 6.1, `syncfs` at first succeeded as the mount died. The supervisor failed the `SETATTR`, which lets the flusher go on, before anything had failed the page. It now leaves that request to the abort.
+
 **Cost.** The first fault of a page that can be stored into waits for a barrier. In a development build on a busy machine, an `echo` into a new file that had to put one up took 5 to 10 ms, and 21 ms with the holder's start.
 The flusher also trips a barrier by itself, about every 30 s. The daemon then opens each file that has dirty pages. While it is stopped, `syncfs` waits for it, and so does `sync` on older kernels.
 By reading, a suspend can fail if the daemon is frozen while the flusher waits for it.

@@ -62,6 +62,9 @@ for another node (`client/src/forfeits.rs`). The tests are `fsyncs::an_fsync_fai
 | Tell later descriptors too, as for a loss on the same node | SQLite syncs a dead writer's journal before it rolls back, so a healthy node's transaction would fail. Not built. |
 | Commit each write while another node has the file open | The leader knows only who *may* have it open, so an `ls -l` or a `tail -f` would make small writes 35 times slower. Not built. |
 
+An outside tester (a model) of this fix found that a clean stop counted as a forfeit of every file that was still mapped. A stop that has saved all now disowns them first
+(`stops::a_stop_of_a_node_that_has_a_file_mapped_fails_no_fsync_elsewhere` in `losses`).
+
 **Cost.** A few bytes in each inode and view. The error also comes if the dead node had saved everything, and still had the file open.
 
 ## What is left

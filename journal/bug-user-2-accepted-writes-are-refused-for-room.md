@@ -47,6 +47,7 @@ The shares now leave out the two largest overdrafts, and a quarter of the rest.
 ## What is left
 
 - Stores into a mapping are still lost in a full cluster, and `msync`, `fsync` and `close` say so. FUSE does not ask before a page is first stored into, so they could be refused only along with loads.
+  `stores_in_a_full_cluster_are_saved_or_refused` is expected to fail.
 - Another program can take the overdraft, if it shares the disks.
 
 ## Cost

@@ -15,7 +15,7 @@ use baton_wire::{
     shard::Query,
     token::{Progress, YieldPages},
 };
-use futures::channel::oneshot;
+use futures::{StreamExt, channel::oneshot, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{Client, Result, files::File, recall::ANSWER_WITHIN};
@@ -27,6 +27,9 @@ const DOUBLINGS_MAX: usize = 7;
 const TENURE: Duration = Duration::from_millis(1);
 /// A yield commits this many write-backs one by one. For more it is worth getting the write token.
 const FEW_WRITE_BACKS: u64 = 8;
+const DISOWNS_MAX: usize = 64;
+/// A stop goes on once no shard has answered for this long.
+const DISOWN_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A claim that has been granted.
@@ -256,6 +259,16 @@ impl Client {
                 client.tell_disowned(file.ino, number).await;
             });
         }
+    }
+
+    /// For a mount that has ended with all its stores saved. Its pages would otherwise count as forfeited.
+    pub async fn disown_all(&self) {
+        let claim =
+            |file: &Rc<File>| Some((file.ino, file.claims.get().number)).filter(|it| it.1 > 0);
+        let claims = Vec::from_iter(self.0.files.borrow().all().iter().filter_map(claim));
+        let tell = |(ino, number)| self.tell_disowned(ino, number);
+        let mut told = stream::iter(claims).map(tell).buffer_unordered(DISOWNS_MAX);
+        while let Ok(Some(())) = self.0.host.timeout(DISOWN_PATIENCE, told.next()).await {}
     }
 
     async fn tell_disowned(&self, ino: Ino, number: u64) {

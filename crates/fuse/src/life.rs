@@ -457,6 +457,8 @@ impl Mount {
                     tracing::warn!(%error, "stopping all the same; writes that were not synced may be lost")
                 }
             }
+        } else {
+            self.client.disown_all().await;
         }
         match ended {
             Ok(()) => self.leave(wound_down.is_ok()).await,

@@ -136,3 +136,23 @@ fn a_crash_just_after_an_unlock_fails_no_writer() {
     Fault::Crash.strike(&farm);
     log.write_all(b"saved").and_then(|()| log.sync_all()).unwrap();
 }
+
+/// An open bug.
+#[test]
+fn nothing_is_owed_for_a_file_that_was_only_read_through_a_mapping() {
+    let farm = Fault::Death.farm();
+    let path = farm.mount(0).join("db");
+    fs::write(&path, "old").unwrap();
+    let file = File::options().read(true).write(true).open(&path).unwrap();
+    // SAFETY: the mapping is new, has the byte, and is not used after it has been unmapped.
+    unsafe {
+        let page =
+            mmap(std::ptr::null_mut(), 1, ProtFlags::READ, MapFlags::SHARED, &file, 0).unwrap();
+        assert_eq!(page.cast::<u8>().read_volatile(), b'o');
+        signals::signal(farm.pid(0), libc::SIGKILL);
+        munmap(page, 1).unwrap();
+    }
+    drop(file);
+    farm.run("baton dev restart . 0");
+    assert_eq!(two_fsyncs(&reader(&farm, "db")), SUCCEEDS);
+}

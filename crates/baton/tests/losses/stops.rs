@@ -1,4 +1,4 @@
-//! A clean stop loses nothing, and so owes nothing.
+//! A clean stop or a reload loses nothing, and so owes nothing.
 
 use crate::farm::Farm;
 
@@ -69,6 +69,24 @@ for fd, pages in small + large:
     assert not succeeds(os.write, sink, pages[:1]), "a page is left"
     assert not succeeds(os.sendfile, sink, fd, len(pages), 1), "an end is left"
 os._exit(0)
+END"#,
+    );
+}
+
+#[test]
+fn a_stop_of_a_node_that_has_a_file_mapped_fails_no_fsync_elsewhere() {
+    Farm::up().run(
+        r#"echo old >mnt/1/canvas
+        python3 - $(cat pid/node-0.pid) <<'END'
+import mmap, os, select, signal, sys
+other = os.open("mnt/1/canvas", os.O_RDONLY)
+canvas = mmap.mmap(os.open("mnt/0/canvas", os.O_RDWR), 0)
+canvas[:3] = b"new"
+daemon = os.pidfd_open(int(sys.argv[1]))
+signal.pidfd_send_signal(daemon, signal.SIGTERM)
+assert select.select([daemon], [], [], 60)[0]
+os.fsync(other)
+assert os.read(other, 3) == b"new"
 END"#,
     );
 }

@@ -151,3 +151,14 @@ fn buffered_writes_wait_for_a_dead_store_that_has_room() {
     file.sync_all().unwrap();
     assert!(fs::read(cluster.mount(1).join("frame")).unwrap() == vec![7; 20 * MIB]);
 }
+
+/// An open bug. Only `SIGBUS` would refuse them.
+#[test]
+fn stores_in_a_full_cluster_are_saved_or_refused() {
+    Small::with_room(8).sh(r#"ulimit -c 0; head -c 1M /dev/urandom >expected
+        truncate -s 1M mnt/0/frame
+        dd if=/dev/urandom of=mnt/0/filler bs=64K || true
+        if python3 -c 'import mmap, os
+mmap.mmap(os.open("mnt/0/frame", os.O_RDWR), 0)[:] = open("expected", "rb").read()'
+        then cmp expected mnt/1/frame; fi"#);
+}

@@ -110,6 +110,11 @@ impl Barriers {
         }
     }
 
+    /// Any answer to such a request, even an error, lets a `syncfs` succeed.
+    pub fn is_trip(request: &Request, op: &Op) -> bool {
+        matches!(op, Op::SetAttr(_)) && Self::is_for_us(request, op)
+    }
+
     /// It never waits, and serves a predecessor's barriers too.
     pub fn serve(self: &Rc<Self>, request: &Request, op: Op) {
         let device = &self.caches.device;

@@ -51,11 +51,9 @@ pub fn take_over(device: &Device, daemon: Option<(u32, &OwnedFd)>) -> io::Result
         while let Some(message) = read(device, &mut buffer)? {
             let Some((request, op)) = request::decode(&message) else { continue };
             queue.unanswered.insert(request.unique & !RESENT);
-            // Any answer to a tripwire would let a `syncfs` succeed.
-            let is_trip = matches!(op, Op::SetAttr(_)) && Barriers::is_for_us(&request, &op);
-            let is_repeat = request.unique & RESENT != 0 && changes_something(&op) && !is_trip;
+            let is_repeat = request.unique & RESENT != 0 && changes_something(&request, &op);
             if is_repeat
-                || (can_fail(&op)
+                || (can_fail(&request, &op)
                     && daemon.is_some_and(|(pid, _)| caller::is_from_process(&request, pid)))
             {
                 queue.fail(device, &request, &op);
@@ -97,7 +95,7 @@ impl Queue {
     fn fail_oldest(&mut self, device: &Device, such: impl Fn(&Request) -> bool) {
         let oldest = self.kept.iter().enumerate().find_map(|(at, message)| {
             let (request, op) = request::decode(message)?;
-            (can_fail(&op) && such(&request)).then_some((at, request, op))
+            (can_fail(&request, &op) && such(&request)).then_some((at, request, op))
         });
         if let Some((at, request, op)) = oldest {
             self.kept.remove(at);
@@ -117,12 +115,13 @@ impl Queue {
 }
 
 /// The others hold nothing up, and the successor needs them to keep its books.
-fn can_fail(op: &Op) -> bool {
+fn can_fail(request: &Request, op: &Op) -> bool {
     !matches!(op, Op::Forget(_) | Op::Interrupt { .. } | Op::Release { .. })
+        && !Barriers::is_trip(request, op)
 }
 
 /// Locks have ended with the session, and a flush or a sync only reports what became of writes.
-fn changes_something(op: &Op) -> bool {
+fn changes_something(request: &Request, op: &Op) -> bool {
     let only_looks = matches!(
         op,
         Op::Lookup(_)
@@ -144,5 +143,5 @@ fn changes_something(op: &Op) -> bool {
             | Op::Nothing
             | Op::Refused(_)
     );
-    can_fail(op) && !only_looks
+    can_fail(request, op) && !only_looks
 }

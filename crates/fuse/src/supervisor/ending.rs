@@ -24,6 +24,7 @@ use rustix::{
 };
 
 use super::{Warden, purger::Purger};
+use crate::barrier::Barriers;
 
 /// A purge sticks for good at a page whose request the daemon had read, before Linux 6.9.
 const PURGE_LIMIT: Duration = Duration::from_secs(1);
@@ -61,6 +62,7 @@ pub fn wind_up(
                 Gate::answer_open(device, request.unique);
             }
             Ok(Some((_, Op::Forget(_) | Op::Interrupt { .. })) | None) => {}
+            Ok(Some((request, op))) if Barriers::is_trip(&request, &op) => {}
             Ok(Some((request, _))) => device.fail(request.unique, Errno(libc::ENOTCONN)),
             Err(OsError::AGAIN) => {
                 let _ = poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&LOOK_EVERY));
