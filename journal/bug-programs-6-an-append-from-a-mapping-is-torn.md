@@ -30,6 +30,16 @@ So a caller that gets no CPU between pieces keeps no token either. A reload wait
 **Tests.** `calls`: `appends::large_appends_from_mappings_of_each_others_targets_are_whole` has the first form, and failed before. `a_large_append_that_ends_early_leaves_just_what_it_counts` guards the copy against
 a bad buffer and `RLIMIT_FSIZE`.
 
+## What its tester found
+
+An outside tester of this fix (a model) found three faults. Each has a test in `calls`, under `long_appends`.
+
+| Id | Fault | Fix |
+|---|---|---|
+| queues-2 | At a quota the file had more than the call counted. The record ended inside one of the kernel's pieces, and we refused all of that. | That piece gets a short count. |
+| queues-3 | A reload failed after 45 s. It had parked the read-ahead that the copy was waiting for. | Reads of pages go on while a copy is under way. |
+| queues-6 | After an append of exactly 1 MiB, the next call's first piece passed for a later one, and no copy was made. | The thread's count of finished writes tells the calls apart. |
+
 ## What is left
 
 These still keep the token between pieces, and return a short count if they stall for 5 s: calls that `/proc` hides, AIO, splices, calls with hundreds of buffers, writes through the page cache, records that find no room in the 256 MiB,

@@ -10,6 +10,7 @@ mod fsyncs;
 mod lock_queries;
 mod lock_waits;
 mod locked_writes;
+mod long_appends;
 mod opens;
 mod pins;
 mod programs;

@@ -19,8 +19,10 @@ use baton_fuse_proto::{
 use baton_fuse_sys::{
     buffer::{Batch, Submitted},
     call::{Call, Length, Write},
+    caller,
     device::Device,
     init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
+    look::Subject,
     witness::Appends,
 };
 use baton_wire::{Errno, Ino};
@@ -42,19 +44,23 @@ pub struct Sequel {
     thread: u32,
     /// The offset that the kernel would give it, and the one that it must get.
     offset: u64,
-    at: u64,
+    pub(super) at: u64,
     /// How much the call has sent, if it is known where it began.
     sent: Option<u64>,
     /// The call is known to have more.
     is_sure: bool,
     /// The length of the piece before it.
     after: u64,
+    /// How many writes its thread had returned from, if that piece was a full one of an append.
+    writes: Option<u64>,
 }
 
 impl Sequel {
-    /// Whether a call of this length that goes past the page cache can have been cut there.
+    /// Whether the thread's present call, which has this length and goes past the page cache, can have been cut there.
     pub(super) fn may_be_of(self, length: Length) -> bool {
+        let writes = || caller::finished_writes(Subject::waiting(self.thread));
         may_be_cut_at(self.after, Some(length))
+            && self.writes.is_none_or(|old| writes().is_none_or(|new| new == old))
     }
 }
 
@@ -86,7 +92,11 @@ impl Filesystem {
             let (offset, at) = (args.offset + len, offset + len);
             let earlier = sequel.map_or(Some(0), |it| it.sent.filter(|_| it.is_sure));
             let (handle, sent) = (args.handle, earlier.map(|earlier| earlier + len));
-            let sequel = Sequel { handle, thread, offset, at, sent, is_sure: false, after: len };
+            let is_full = by_descriptor && may_be_cut_at(len, Some(Length::Bytes(len)));
+            let writes =
+                is_full.then(|| caller::finished_writes(Subject::waiting(thread))).flatten();
+            let sequel =
+                Sequel { handle, thread, offset, at, sent, is_sure: false, after: len, writes };
             self.sequels.borrow_mut().insert(ino, sequel);
         };
         if let Some(Sequel { at, .. }) = sequel {

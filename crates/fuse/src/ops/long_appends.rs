@@ -137,6 +137,24 @@ impl Filesystem {
         Ok(placed)
     }
 
+    /// How much of a piece to count. The kernel's pieces are not ours, so a record that has failed can end inside one.
+    pub(super) fn part_in_file(&self, request: &Request, args: &IoIn) -> u32 {
+        if let Some(record) = self.long_appends.unconfirmed.borrow_mut().get_mut(&request.ino)
+            && let Some(sequel) = self.sequel_for(request, args)
+            && (sequel.at + 1..sequel.at + u64::from(args.size)).contains(&record.end)
+            // A short count ends the call, so no piece is to get the error.
+            && record.failure.take().is_some()
+        {
+            return (record.end - sequel.at) as u32;
+        }
+        args.size
+    }
+
+    /// Whether a thread of ours may be waiting for a page of a caller's buffer.
+    pub fn is_fetching_record(&self) -> bool {
+        self.long_appends.fetchers.is_busy()
+    }
+
     /// Serves a piece that would end at `end`, if the file has it already. `Some(true)` if another is to follow.
     pub(super) async fn confirm_piece(&self, request: &Request, end: u64) -> Result<Option<bool>> {
         let (ino, thread) = (request.ino, request.pid);

@@ -32,7 +32,8 @@ impl Filesystem {
         }
         let _writing = self.caches.begin_write(ino);
         let earlier = self.caches.with_inode(ino, |inode| inode.late()).flatten();
-        let outcome = self.write_piece(request, args, data).await;
+        let args = &abi::IoIn { size: self.part_in_file(request, args), ..*args };
+        let outcome = self.write_piece(request, args, data.slice(..args.size as usize)).await;
         if outcome.is_err()
             && self.files.borrow().get(&args.handle).is_some_and(|file| file.direct)
             && let Some(piece) = earlier.filter(|it| !it.drops().is_empty())

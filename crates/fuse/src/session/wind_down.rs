@@ -153,7 +153,10 @@ impl Server {
             _ if request.ino == DOOR || Barriers::is_for_us(request, op) => true,
             // A release must not be overtaken by the request with which we mark the queue's end.
             Op::Forget(_) | Op::Release { .. } => true,
-            Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER == 0 && is_purging(),
+            Op::Read(io) => {
+                io.io_flags & flag::READ_LOCK_OWNER == 0
+                    && (is_purging() || self.filesystem.is_fetching_record())
+            }
             Op::Write(..) if self.filesystem.is_retrieval(request) => true,
             Op::Write(io, _) if self.filesystem.may_continue_a_call(request, io) => true,
             Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 && is_purging(),
