@@ -42,13 +42,11 @@ The first such move now passes the lock of every directory, once, and waits for 
 - A program that is [hidden from the daemon](../docs/limits.md) is not seen to work anywhere.
 - A directory that is only open, with nobody working there, can show as deleted in `/proc/self/fd` until its move has been followed.
 
-## A departure: a lookup that must fail
+## A lookup that must fail
 
-If the name's shard cannot be reached, a lookup that is to confirm it ends with `EIO`. By the source that was read, the kernel drops the name, with no move at all, until the next survey. Only three replies would keep it:
+If the name's shard cannot be reached, a lookup that is to confirm it must end with an error (K8+c). Linux 7.3 passes `EIO` on, and keeps the name. On 6.1 the name is dropped, and `getcwd` fails until the next survey.
+Which release changed that is not known. So before 7.3, the name of a working directory or of one above it gets `ENOMEM`, and the log says why. That costs a scan of `/proc`, and a misleading error for a call that fails in any case.
 
-- The same id may be an old answer, and `O_PATH`, `mkdir` and `readlink` ask nothing more. That breaks promise 4.
-- `EINTR` makes Python, Go and Rust try again for the whole outage. So a cut-off node would hang, as it would with no reply.
-- `ENOMEM` is false, and so only trades one wrong error for another.
+The only other replies that keep the name are worse. The same id may be an old answer, and `O_PATH`, `mkdir` and `readlink` ask nothing more. `EINTR` makes Python, Go and Rust try again for the whole outage.
 
-`workplaces::a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up` was written to show that, and passes on Linux 7.3. There the `EIO` goes from `fuse_dentry_revalidate` to the caller, and the name stays.
-Which release changed that is not known. The test is expected to fail on older ones, and has not been run there.
+**Test.** `workplaces::a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up`. On an emulated 6.1 it failed before, and passes now.

@@ -59,6 +59,12 @@ impl Features {
     }
 }
 
+/// Whether the kernel is known to keep a name when the lookup that is to confirm it gives `EIO`.
+pub fn keeps_names_through_errors() -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).ge([7, 3])
+}
+
 /// Answers the first request, which the kernel has queued in making the file system, and declines these features.
 pub fn answer(device: &Device, declined: u64) -> io::Result<Features> {
     let Some((request, Op::Init { offer, more_flags })) = device.receive(Duration::ZERO)? else {

@@ -15,7 +15,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::{
     common::{
-        Cluster,
+        Cluster, is_linux_before,
         jam::{Listing, path_of, stuck_in},
         within,
     },
@@ -219,7 +219,7 @@ fn what_may_be_a_last_try_to_enter_or_open_a_directory_during_its_move_gets_a_pa
     assert_path_after_last_try(&cluster, 2, handle, |it| path_of(&it));
 }
 
-/// A departure on older kernels, which drop a name whose lookup gives `EIO`.
+/// Older kernels drop a name whose lookup gives `EIO`.
 #[test]
 fn a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up() {
     let cluster = Cluster::up();
@@ -233,8 +233,11 @@ fn a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up() 
     drop(parent);
     let (error, shown) = (caller.join().unwrap().unwrap_err(), idler.path(here));
     cluster.dev("heal", &[]);
-    assert_eq!(error.raw_os_error(), Some(libc::EIO));
     assert_eq!(shown, Path::new("wip/shot"));
+    assert_eq!(
+        error.raw_os_error(),
+        Some(if is_linux_before([7, 3]) { libc::ENOMEM } else { libc::EIO })
+    );
 }
 
 /// The kernel drops the old name and forgets its id, while the daemon still waits for a lock to move that.

@@ -65,7 +65,10 @@ impl Filesystem {
         self.caches.follow_retry(request, name).await;
         let overtaken_by = self.overtaken_by(request, name).await;
         let may_end_turn = self.may_end_turn(request, name).await;
-        let found = self.find(request, name, true).await;
+        let found = match self.find(request, name, true).await {
+            Err(Errno::IO) => Err(Box::pin(self.error_in_outage(request, name)).await),
+            found => found,
+        };
         if may_end_turn && found == Ok(None) {
             self.turns.end(request.pid);
             self.caches.retries.borrow_mut().note_end_of_rename(request.pid);

@@ -6,7 +6,7 @@
 //! before the move, if a notice vouches for that, or told to try again.
 
 use baton_fuse_proto::request::{Node, Request};
-use baton_fuse_sys::stack::Stack;
+use baton_fuse_sys::{init, stack::Stack};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name},
@@ -69,6 +69,20 @@ impl Filesystem {
         // The shard has the last word on a change.
         let is_change = stack.is_some_and(|it| it.looks_up_name_to_change() || it.is_in_unlink());
         is_change.then(|| caches.show_vouched(request, name)).flatten().map(Some).ok_or(Errno::INTR)
+    }
+
+    /// The error for a lookup that the cluster has not answered. Older kernels would drop the name for `EIO`,
+    /// and programs repeat a call for `EINTR`.
+    pub(super) async fn error_in_outage(&self, request: &Request, name: &Name) -> Errno {
+        if let Some(ino) = self.caches.tenant((request.node, name))
+            && !init::keeps_names_through_errors()
+            && !self.looks_up_anew(request).await
+            && self.caches.workplaces().await.contains(&ino)
+        {
+            tracing::warn!(%ino, "ENOMEM for EIO, so that a working directory keeps its path");
+            return Errno::NOMEM;
+        }
+        Errno::IO
     }
 
     /// Makes a change after which the kernel will take `victim` for dead. A last try still has one if a
