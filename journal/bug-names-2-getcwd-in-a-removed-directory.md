@@ -8,7 +8,7 @@
 
 **Fix.** An `rmdir`, and a rename that replaces a directory, push its place as a move does. A mount that has the directory looks its name up, and the kernel drops it (`ops/removals.rs`). The survey does the same.
 
-Two nodes that remove directories in one parent each have its lock while they wait for the other. So after 5 ms the remover waits only if `/proc` shows a program in that directory, and then for a move's 2 s.
+Two nodes that remove directories in one parent each have its lock while they wait for the other. So the name is dropped [without that lock](bug-owed-2-crossed-rmdirs-take-two-seconds.md). For any other lock the remover waits 0.2 s, or a move's 2 s if `/proc` shows a program in that directory.
 
 | Option | Outcome |
 |---|---|
@@ -31,4 +31,4 @@ Medians of 24 calls in ms, in two runs of each development build, with five node
 
 ## What is left
 
-As for a move, the path stays while its node is out of touch, or a call there keeps a lock on the way for over 2 s. A `chdir` that races the `rmdir` can see the path until a lookup that took over 5 ms has ended.
+As for a move, the path stays while its node is out of touch, or a call there keeps a lock on the way for over 2 s.

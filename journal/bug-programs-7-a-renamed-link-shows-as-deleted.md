@@ -12,6 +12,7 @@
 Those names are the thread's last lookup of the file, and any that has had a lifetime since its directory's lock was last seen free. No further name gets a lifetime until the rename ends.
 
 The first idea was a spare id for the second lookup alone. But a lookup does not say which of the two it is, and the other may come from the kernel's cache.
+Its tester (a model) found that a name which had since been renamed still counted, as the thread's last lookup (queues-5). It no longer does.
 
 **Cost.** Such a rename may ask the shard about the other name. A thread passes the directory's lock once for each such rename, and once when such names expire.
 

@@ -128,6 +128,18 @@ fn an_open_file_with_two_names_has_its_new_path_after_a_rename_on_its_own_node()
 }
 
 #[test]
+fn an_open_files_path_follows_a_rename_there_and_then_one_here() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    fs::write(there.join("a"), "").unwrap();
+    let file = fs::File::open(here.join("a")).unwrap();
+    fs::rename(there.join("a"), there.join("b")).unwrap();
+    within(Duration::from_secs(20), || (path_of(&file) == here.join("b")).then_some(()));
+    fs::rename(here.join("b"), here.join("c")).unwrap();
+    assert_eq!(path_of(&file), here.join("c"));
+}
+
+#[test]
 fn an_open_file_keeps_its_path_through_a_rename_that_follows_one_by_another_node() {
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node));

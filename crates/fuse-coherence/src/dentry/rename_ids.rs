@@ -10,7 +10,7 @@ use baton_fuse_proto::request::{Node, Request};
 use baton_host::{Map, Set, Time};
 use baton_wire::{Ino, fs::Name, timing::WINDOW};
 
-use crate::{AFTERLIFE, Caches, node_id::nodes::Place};
+use crate::{AFTERLIFE, Caches, Inode, node_id::nodes::Place};
 
 #[derive(Default)]
 pub struct RenameIds {
@@ -39,7 +39,11 @@ impl Caches {
     /// The other names by which the thread's rename could find the file.
     pub fn rival_names(&self, request: &Request, name: &Name, ino: Ino) -> Vec<Place> {
         let mut names = Vec::from_iter(self.nodes.borrow().last_found(request.pid, ino));
-        self.with_inode(ino, |inode| names.extend(inode.aliases.cached().cloned()));
+        self.with_inode(ino, |Inode { aliases, .. }| {
+            // The kernel has lost such a name under its directory's lock, so it was found by an earlier call.
+            names.retain(|(dir, name)| aliases.may_have((*dir, name)));
+            names.extend(aliases.cached().cloned());
+        });
         names.retain(|(dir, it)| (*dir, it) != (request.node, name));
         names
     }

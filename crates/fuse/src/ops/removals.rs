@@ -14,6 +14,8 @@ use super::{Filesystem, Result, parents::path_along};
 
 /// A lookup that takes longer may be waiting for the parent's lock.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(5);
+/// How long a lock may hold up the removal of a directory in which nobody works.
+const UNUSED_LIMIT: Duration = Duration::from_millis(200);
 /// The name's lifetime is over by then, even if its eviction is still waiting for that lock.
 const LIFETIME_OVER: Duration = WINDOW.saturating_mul(2);
 
@@ -33,16 +35,14 @@ impl Filesystem {
         race(self.client.stat(ino), Box::pin(ask_for_tokens)).await.into_inner()
     }
 
-    /// The remover waits long only for the sake of a program that works in the directory.
+    /// The remover waits long for a lock only for the sake of a program that works in the directory.
     pub(super) async fn push_removal(&self, ino: Ino) {
         self.caches.follow_anew(ino);
-        let unused = async {
-            self.host().sleep(LOOKUP_PATIENCE).await;
-            if self.caches.workplaces().await.contains(&ino) {
-                pending().await
-            }
-        };
-        race(self.followed(ino, |_| false), unused).await;
+        if !self.followed(ino, |held_for| held_for >= UNUSED_LIMIT).await
+            && self.caches.workplaces().await.contains(&ino)
+        {
+            self.followed(ino, |_| false).await;
+        }
     }
 
     /// False if the kernel may still have the name of a removed directory. The next survey then tries again.
