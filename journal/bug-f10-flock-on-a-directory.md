@@ -12,4 +12,19 @@ Refusing that, or making it exclusive, would stop listings. Taking the lock on e
 comes too late: the call has returned. The one hook on the way is `security_file_lock`, which belongs to security modules. A BPF module there could
 refuse the call on kernels that are booted with one. That is a kernel component, and has not been attempted. The real cure is two lines in that table.
 
+**Stand-ins were built and tried,** in the commit "Try stand-in locks on directories that two nodes have open". Of the mounts that have a directory open, one has a lock on it in the log.
+On each of the others the daemon holds an `flock` itself, until `/proc/locks` shows a waiter and the turn can be had. One run each, with a debug build of five nodes on four busy cores:
+
+| | Without | With |
+|---|---|---|
+| Three nodes each add 20 to a counter under `flock DIR` | 8 | 60 |
+| The only locker's `LOCK_NB` is refused, while another node merely has the directory open | 0 of 100 | 100 of 100 |
+| The same with a new descriptor each time, while four nodes list the directory | 0 of 161 | 15 of 76 |
+| Median time of those listings | 0.6 ms | 54 ms |
+
+So it does exclude. But a program that is right today, and keeps to one node, fails for an `ls` elsewhere. It was removed. The time could be tuned, since it is mostly the trial's own polling. The refusals cannot all go:
+two nodes have the directory open, neither is asked before it grants, so one must refuse a lone locker. The trial also lacked a handover, and any fencing of a holder whose lease ends.
+
+**Left to try.** Stand-ins only for opens that lack the flags of `opendir`. That would spare listings, and cover `flock(1)`, but not a lock on `dirfd`.
+
 **Test.** `fencing`: `a_lock_on_a_directory_excludes_other_nodes`, which is expected to fail.

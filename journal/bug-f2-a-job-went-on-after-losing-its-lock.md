@@ -67,6 +67,8 @@ It leaves the same doubt as a missed birth, but only within the control group th
 One more test then failed, as it must: in `an_opener_that_has_passed_the_file_on_is_not_part_of_the_job` two jobs share a group. A sibling that is put in another group counts as no part of the job.
 
 **Who is not a child.** A process that the job asks a service to start counts only if it has the descriptor.
+Nothing in the kernel ties it to the job, and it may as well run on another node. The commit "Try refusing a lost lock's user every change by a younger process" went by the user instead.
+On a cluster, after an eviction, an unrelated `touch` by that user got `EIO`, and so did the lock's rightful next holder. Both succeed without it. A farm runs all its tasks as one user, so it was removed.
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts. And the orphans of a job that has unlocked a file but
 not closed it can be refused while another job's lock on that file is lost.

@@ -56,6 +56,9 @@ A node that hears nothing cannot tell that from a run with no writer. The superv
 | Its daemon is stopped for 3 s | It keeps its lease, and exits with 0 |
 | Its lease is broken, as that precaution would | It dies of `SIGIO` |
 
+The daemon's half of that was built, in the commit "Try breaking every read lease as a node falls out of touch". In one run with a node cut off for 6 s, a lease on a file that another node changed was gone in time, which it is not without.
+But the holder of a lease on a file that nobody touched died of `SIGIO`, where the manual promises that its lease outlasts a blip. It was removed.
+
 So this is a choice between two wrong answers, and not an impossibility. We kept the call that is right today. A program that reads a byte before it trusts its lease gets neither, since the gate holds that read until the break.
 
 ## Write leases

@@ -408,11 +408,6 @@ impl Client {
         self.open_by(ino, access, (!access.write).then_some(FIRST_READ), false).await
     }
 
-    /// For an inode that has no bytes to read.
-    pub async fn open_unread(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
-        self.open_by(ino, access, None, false).await
-    }
-
     /// Here a writer waits too. Later it would do so with the file's lock in the kernel, and
     /// whoever then removes or renames the file would wait with the directory's.
     pub async fn open_after_writer(

@@ -347,7 +347,6 @@ impl Mount {
         let _upkeep = (self.filesystem.start_upkeep(), self.filesystem.start_placing());
         let host = self.caches.host.clone();
         let _catching_up = host.spawn_owned(self.filesystem.clone().catch_up_after_lapses());
-        let _breaking = host.spawn_owned(self.filesystem.clone().break_leases_at_lapses());
         let _counting = host.spawn_owned(self.caches.clone().count_lease_attempts());
         let (failure, has_failed) = oneshot::channel();
         let keeping = self.filesystem.clone().keep_gate().map(|ended| drop(failure.send(ended)));

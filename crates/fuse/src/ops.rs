@@ -6,7 +6,6 @@ mod births;
 mod cached_writes;
 mod create;
 mod debts;
-mod directory_locks;
 mod exchanges;
 mod fence;
 mod file_leases;
@@ -91,7 +90,6 @@ pub struct Filesystem {
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
     side_gate: gate::SideGate,
-    directory_locks: directory_locks::DirectoryLocks,
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
@@ -152,7 +150,6 @@ impl Filesystem {
             uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,
-            directory_locks: Default::default(),
             side_gate: Default::default(),
             movers: Rc::default(),
             turns: turns::Turns::default(),

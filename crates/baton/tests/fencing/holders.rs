@@ -201,6 +201,21 @@ fcntl.fcntl(0, fcntl.F_SETLEASE, fcntl.F_WRLCK); assert os.read(0, 1)' <$tree/dr
     assert!(old.can(&format!("exec 9<&-; {send}")));
 }
 
+/// Open: a load of a page that another program has brought in asks nobody.
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_load_from_a_mapping_of_another_file() {
+    let farm = farm_with_list();
+    let program = "import fcntl, mmap, os
+lock, list = (open(os.environ['tree'] + name) for name in ('/lock', '/list'))
+fcntl.flock(lock, fcntl.LOCK_EX); pages = mmap.mmap(list.fileno(), 0, prot=mmap.PROT_READ)
+for line in open(0): print(int(pages[:5] != line[:5].encode()), flush=True)";
+    let mut old = Job::start(&farm, &["sh", "-c", "python3 -c \"$0\"; echo 1", program]);
+    assert!(old.can("saved"));
+    end_lease(&farm);
+    farm.run("flock mnt/1/lock sh -c 'echo later > mnt/1/list'; sleep 6; cat mnt/0/list");
+    assert!(!old.can("later"));
+}
+
 #[test]
 fn a_change_that_was_queued_during_a_pause_is_refused() {
     let farm = farm_with_list();

@@ -34,22 +34,6 @@ impl Filesystem {
         let _ = self.break_read_leases(ino).await;
     }
 
-    /// Breaks every read lease as a window ends, since other nodes' changes no longer wait for that.
-    pub async fn break_leases_at_lapses(self: std::rc::Rc<Self>) {
-        loop {
-            let until = self.caches.sure_until();
-            self.host().sleep_until(until - 10 * LOOK_EVERY).await;
-            if self.caches.sure_until() == until && self.caches.is_in_touch() {
-                let ino_of = |handle: &u64| self.client.ino_of(baton_client::Handle(*handle));
-                let open =
-                    baton_host::Set::from_iter(self.files.borrow().keys().filter_map(ino_of));
-                futures::future::join_all(open.into_iter().map(|ino| self.announce_stores(ino)))
-                    .await;
-            }
-            self.host().sleep(10 * LOOK_EVERY).await;
-        }
-    }
-
     /// Gives whether some holder has yet to give its lease up.
     async fn break_read_leases(&self, ino: Ino) -> Result<bool> {
         if !self.caches.may_be_leased(ino) || !rustix::process::geteuid().is_root() {

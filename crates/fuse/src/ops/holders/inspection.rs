@@ -173,19 +173,6 @@ impl LostLocks {
                     return Ok(Some(sharer.pid));
                 }
             }
-            // A service may have started the caller for the job.
-            if purpose == Purpose::Change {
-                let (user, start) =
-                    (processes::user_of(lineage[0])?, Process::find(lineage[0])?.start);
-                let may_have_asked = |job: &Process| {
-                    job.start <= start
-                        && job.is_alive()
-                        && processes::user_of(job.pid).is_ok_and(|it| it == user)
-                };
-                if let Some(job) = self.jobs().filter_map(|it| it.job).find(may_have_asked) {
-                    return Ok(Some(job.pid));
-                }
-            }
             let has_stray = |(claim, dead): &&(Claim, Option<usize>)| {
                 is_sure_enough(claim.job)
                     && claim.has_stray(&pedigree, &lineage)
