@@ -36,6 +36,10 @@ pub async fn record(map: MapWatch) {
     }
 }
 
+pub fn forget(disk: &dyn Disk) {
+    let _may_be_absent = [FILE, DRAFT].map(|name| disk.remove(name));
+}
+
 fn describe_council(map: &ClusterMap) -> String {
     let line = |node: NodeId| Some(format!("{} {}\n", node.0, map.nodes.get(&node)?.endpoint));
     map.council.members.iter().filter_map(|seat| line(seat.node)).collect()

@@ -66,14 +66,15 @@ impl Place {
         identity.is_ok_and(|it| it.node.is_transient() && it.rights == Rights::Workstation)
     }
 
-    /// A transient node that has stopped cannot start again, and has kept nothing but a cache.
+    /// A transient node that has stopped cannot start again, and has kept nothing but a cache and seeds.
     pub fn clear_transient_node(&self) -> Result<()> {
         if !self.has_transient_node() || !self.config.exists() {
             return Ok(());
         }
         let clear = || -> Result<()> {
             let data_dir = Config::load(&self.config)?.data_dir;
-            let _stopped = DataDir::lock(&data_dir).context("stop it first")?;
+            let stopped = DataDir::lock(&data_dir).context("stop it first")?;
+            baton_rpc::seeds::forget(&stopped);
             match fs::remove_dir_all(data_dir.join(baton_chunks::DISK_CACHE_DIR)) {
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
                 _ => fs::remove_file(&self.config)?,
