@@ -6,7 +6,7 @@
 use std::{
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
 };
 
 use rustix::net::{
@@ -19,7 +19,8 @@ const DESCRIPTORS_MAX: usize = 32;
 
 pub struct Shelf {
     socket: OwnedFd,
-    is_stocked: bool,
+    /// There are two if a process has died as it replaced one.
+    messages: usize,
 }
 
 impl Shelf {
@@ -29,13 +30,15 @@ impl Shelf {
         bind(&socket, &SocketAddrUnix::new_unnamed())?;
         connect(&socket, &getsockname(&socket)?)?;
         // From now on nobody else can send to it. This drops whatever came before.
-        Ok(Self::clear(socket).0)
+        while receive(&socket, RecvFlags::empty()).is_some() {}
+        Ok(Self { socket, messages: 0 })
     }
 
-    /// Takes what another process has left. Put it back before anything else is done.
-    pub fn clear(socket: OwnedFd) -> (Self, Vec<OwnedFd>) {
-        let newest = std::iter::from_fn(|| receive(&socket)).last().unwrap_or_default();
-        (Self { socket, is_stocked: false }, newest)
+    /// Gives copies of what another process has left. It stays there, in case this one dies too.
+    pub fn inherit(socket: OwnedFd) -> io::Result<(Self, Vec<OwnedFd>)> {
+        rewind(&socket)?;
+        let mut all = Vec::from_iter(std::iter::from_fn(|| receive(&socket, RecvFlags::PEEK)));
+        Ok((Self { socket, messages: all.len() }, all.pop().unwrap_or_default()))
     }
 
     /// Replaces what is there, with no moment at which there is nothing.
@@ -44,7 +47,7 @@ impl Shelf {
         let mut control = SendAncillaryBuffer::new(&mut space);
         assert!(control.push(SendAncillaryMessage::ScmRights(descriptors)));
         sendmsg(&self.socket, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
-        if std::mem::replace(&mut self.is_stocked, true) {
+        for _ in 0..std::mem::replace(&mut self.messages, 1) {
             recv(&self.socket, &mut [0], RecvFlags::empty())?;
         }
         Ok(())
@@ -57,10 +60,21 @@ impl AsFd for Shelf {
     }
 }
 
-fn receive(socket: &OwnedFd) -> Option<Vec<OwnedFd>> {
+/// Has peeks go through the messages from the first on.
+fn rewind(socket: &OwnedFd) -> io::Result<()> {
+    let (socket, offset) = (socket.as_raw_fd(), 0 as libc::c_int);
+    let (value, len) = ((&raw const offset).cast(), size_of_val(&offset) as u32);
+    // SAFETY: the call only reads the number, whose size it is given.
+    match unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_PEEK_OFF, value, len) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+fn receive(socket: &OwnedFd, flags: RecvFlags) -> Option<Vec<OwnedFd>> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
+    let flags = flags | RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
     recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags).ok()?;
     let descriptors = control.drain().find_map(|message| match message {
         RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors.collect()),
@@ -86,7 +100,8 @@ mod tests {
         [old, new].into_iter().for_each(|end| shelf.keep(&[end.as_fd()]).unwrap());
         drop(shelf);
         assert_eq!(first.read(&mut [0]).unwrap(), 0);
-        let [kept] = Shelf::clear(copy).1.try_into().unwrap();
+        drop(Shelf::inherit(copy.try_clone().unwrap()));
+        let [kept] = Shelf::inherit(copy).unwrap().1.try_into().unwrap();
         File::from(kept).write_all(b"x").unwrap();
         assert_eq!(second.read(&mut [0]).unwrap(), 1);
     }

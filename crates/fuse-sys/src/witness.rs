@@ -221,7 +221,7 @@ impl Witness {
 
     /// `shelf` is what [`Self::as_fd`] gave in a predecessor.
     pub fn inherit(shelf: OwnedFd, device: u32) -> io::Result<Self> {
-        let (shelf, kept) = Shelf::clear(shelf);
+        let (shelf, kept) = Shelf::inherit(shelf)?;
         let mut kept = kept.into_iter();
         let mut next = || kept.next().ok_or_else(|| io::Error::other("its programs have gone"));
         // SAFETY: the handover's format vouches that these are our maps, in the order of `shelve`.

@@ -247,6 +247,7 @@ impl Makings {
         let connection = Connection::new(device)?;
         let features = connection.probe(features);
         let caches = Rc::new(self.new_caches(&connection, features, Kept::default())?);
+        caches.watch.borrow_mut().start(None)?;
         self.link.attach(&caches);
         tracing::info!(mountpoint = %self.mountpoint.display(), ?features, "mounted");
         let mount = self.into_mount(connection, caches)?;
@@ -258,23 +259,30 @@ impl Makings {
     /// All is in place before the first await, and so before any task of the client has run.
     async fn take_over(
         self,
-        Inheritance { device, handover, kept }: Inheritance,
+        Inheritance { device, handover, kept, offer }: Inheritance,
     ) -> io::Result<Mount> {
         // Open writers keep a mount from becoming read-only. It then ends, and the next is made so.
-        mount::restrict(&self.mountpoint, self.options.restrictions)?;
+        mount::restrict(&self.mountpoint, self.options.restrictions)
+            .inspect_err(|_| drop(supervisor::accept(&offer)))?;
         let connection = Connection::new(device)?;
         self.client.take_over(handover.client);
         let mut caches = self.new_caches(&connection, handover.features, kept)?;
         caches.take_over(handover.caches);
         let caches = Rc::new(caches);
         self.link.attach(&caches);
+        let mount = self.into_mount(connection, caches.clone())?;
+        mount.filesystem.take_over(handover.handles);
+        if !handover.is_after_crash {
+            caches.host.level().learn(handover.level);
+            caches.validate_ledger();
+        }
+        // Until here the handover must stay true for another daemon, and no thread may wait for the mount.
+        caches.watch.borrow_mut().start(Some(offer.into()))?;
         caches.purge_open_files(|_, _| true);
         for (thread, dir) in handover.late_callers {
             caches.outwait_late_caller(thread, dir);
         }
         caches.evict_absences(handover.absences);
-        let mount = self.into_mount(connection, caches.clone())?;
-        mount.filesystem.take_over(handover.handles);
         let host = caches.host.clone();
         if handover.is_after_crash {
             tracing::warn!(
@@ -284,9 +292,6 @@ impl Makings {
                 caches.host.sleep(CRASH_AGAIN_AFTER).await;
                 caches.validate_ledger();
             });
-        } else {
-            host.level().learn(handover.level);
-            caches.validate_ledger();
         }
 
         let _ = host.timeout(RENEWAL_LIMIT, mount.client.ready()).await;
@@ -303,7 +308,7 @@ impl Makings {
     ) -> io::Result<Caches> {
         let device = connection.device();
         let watch =
-            Watch::start(self.options.supervisor.clone(), device.clone(), &self.mountpoint, kept)?;
+            Watch::new(self.options.supervisor.clone(), device.clone(), &self.mountpoint, kept)?;
         let (host, client) = (self.host.clone(), self.client.clone());
         let mut caches = Caches::new(host, client, device, features, &self.mountpoint, watch)?;
         caches.renewer.keeps_open = !self.options.expects_umount;

@@ -43,7 +43,7 @@ use baton_fuse_sys::{device::Device, mount};
 use baton_host::Time;
 use baton_wire::{Ino, fs::Kind, timing::WINDOW};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
-pub use succession::{Inheritance, inherit, is_kept, vet_inheritance};
+pub use succession::{Inheritance, accept, inherit, is_kept, vet_inheritance};
 
 use self::{alarm::Alarm, purger::Purger, succession::Keeper, warden::Warden};
 use crate::{crash, dead_mounts::Estate};
@@ -73,6 +73,8 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         Pid::from_raw(daemon as i32).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
     let alarm = Alarm::new(daemon.into())?;
     let purger = Purger::new(device.clone());
+    succession::accept_offer(&mut warden.kept)?;
+    table.is_accepted.store(true.into(), SeqCst);
     let keeper = Keeper::listen(table.owner.load(SeqCst), connection)
         .inspect(|_| table.can_keep.store(true.into(), SeqCst))
         .inspect_err(|error| tracing::warn!(%error, "the mount cannot be kept through a restart"))

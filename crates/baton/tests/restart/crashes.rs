@@ -66,6 +66,23 @@ fn a_crash_fails_only_the_handles_that_lost_something() {
     assert!(is_eio(unsaved.write_all(b"more")) && is_eio(unsaved.sync_all()));
 }
 
+/// A FIFO in place of the supervisor's pid file holds the new daemon just after it has started that.
+#[test]
+fn a_daemon_that_dies_as_it_takes_the_mount_over_leaves_it_to_the_next() {
+    let farm = Farm::up();
+    farm.run(&format!("{START}; echo old >mnt/1/scene"));
+    let scene = File::open(farm.mount(0).join("scene")).unwrap();
+    farm.run(
+        "node=$(cat pid/node-0.pid); rm pid/supervisor-0.pid; mkfifo pid/supervisor-0.pid
+        kill -HUP $node
+        until grep -qs fifo_open /proc/$node/task/*/stack; do sleep 0.01; done
+        rm pid/supervisor-0.pid",
+    );
+    farm.end(0, "KILL");
+    farm.run(START);
+    assert_eq!(first_byte(&scene), b'o');
+}
+
 #[test]
 fn a_crash_that_costs_a_lock_fails_whatever_may_have_relied_on_it() {
     let farm = Farm::up();

@@ -22,6 +22,8 @@ pub const TABLE: &str = "table";
 pub const GATE: &str = "gate";
 /// It is there once the gate is up, and until the mount is attached nowhere.
 pub const DOOR: &str = "door";
+/// The socket of the last daemon's supervisor, until the next one has accepted the mount from it.
+pub const OFFER: &str = "offer";
 
 /// The unit's `FileDescriptorStoreMax` is the same.
 const KEPT_MAX: usize = 32;
@@ -69,7 +71,7 @@ impl Kept {
         self.get(name).ok_or(io::ErrorKind::NotFound)?.try_clone_to_owned()
     }
 
-    pub(crate) fn set(&mut self, name: &str, fd: Option<OwnedFd>) {
+    pub fn set(&mut self, name: &str, fd: Option<OwnedFd>) {
         match fd {
             Some(fd) => self.0.insert(name.to_owned(), fd.into()),
             None => self.0.remove(name),

@@ -46,6 +46,8 @@ pub struct Table {
     pub is_gate_open: AtomicU64,
     /// Not 0 while the daemon must see every read. It is set before the next window begins.
     pub gate_stays_shut: AtomicU64,
+    /// Not 0 once the supervisor has accepted the mount from that of the last daemon.
+    pub is_accepted: AtomicU64,
     /// Not 0 once a supervisor has passed the mount on, or begun to end it.
     pub is_spent: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.

@@ -9,6 +9,8 @@ use std::{
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::{Arc, atomic::Ordering::SeqCst},
+    thread,
+    time::Duration,
 };
 
 use baton_fuse_sys::{aside, device::Device, mount};
@@ -19,10 +21,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::{
     MOUNTPOINT_VARIABLE, Supervisor,
     holders::{Holder, Holders},
-    kept::{CONNECTION, Kept, TABLE},
+    kept::{CONNECTION, Kept, OFFER, TABLE},
     ledger::{Ledger, Pages},
     table::{Shared, THIS_BINARY, Uses},
 };
+
+const ACCEPTANCE_POLL: Duration = Duration::from_millis(1);
 
 pub struct Watch {
     how: Supervisor,
@@ -56,8 +60,8 @@ impl Process {
 }
 
 impl Watch {
-    /// `kept` has what the last daemon kept, if the mount was its.
-    pub fn start(
+    /// `kept` has what the last daemon kept, if the mount was its. Nothing watches before [`Self::start`].
+    pub fn new(
         how: Supervisor,
         device: Arc<Device>,
         mountpoint: &Path,
@@ -72,13 +76,26 @@ impl Watch {
         shared.table().owner.store(how.owner, SeqCst);
         kept.set(CONNECTION, Some(device.as_fd().try_clone_to_owned()?));
         kept.set(TABLE, Some(shared.file.try_clone()?.into()));
-        kept.iter().for_each(|(name, fd)| Kept::deposit(name, Some(fd)));
         let mountpoint = mountpoint.to_owned();
         let (ledger, free) = (Ledger::default(), Vec::new());
-        let mut watch =
-            Self { how, device, mountpoint, shared, kept, free, ledger, inherited, process: None };
-        watch.ensure_supervisor()?;
-        Ok(watch)
+        Ok(Self { how, device, mountpoint, shared, kept, free, ledger, inherited, process: None })
+    }
+
+    /// Starts the supervisor. It is the one to accept an `offer`, so that whenever this process dies,
+    /// just one of the two supervisors has the mount.
+    pub fn start(&mut self, offer: Option<OwnedFd>) -> io::Result<()> {
+        self.kept.iter().for_each(|(name, fd)| Kept::deposit(name, Some(fd)));
+        let (is_offered, mut kept) = (offer.is_some(), self.kept.clone());
+        kept.set(OFFER, offer);
+        let mut process = Process::start(&self.how, &self.mountpoint, &kept)?;
+        let is_ours = || !is_offered || self.shared.table().is_accepted.load(SeqCst) != 0;
+        while !is_ours() && process.0.try_wait()?.is_none() {
+            thread::sleep(ACCEPTANCE_POLL);
+        }
+        if !is_ours() {
+            return Err(io::Error::other("the new supervisor could not take the mount over"));
+        }
+        self.employ(process)
     }
 
     /// Has a descriptor outlive this process, in place of any other of that name. The next daemon of
@@ -215,7 +232,10 @@ impl Watch {
         if self.process.is_some() {
             return Ok(());
         }
-        let process = Process::start(&self.how, &self.mountpoint, &self.kept)?;
+        self.employ(Process::start(&self.how, &self.mountpoint, &self.kept)?)
+    }
+
+    fn employ(&mut self, process: Process) -> io::Result<()> {
         let pid = self.process.insert(process).0.id();
         self.how.pid_file.iter().try_for_each(|file| fs::write(file, format!("{pid}\n")))
     }

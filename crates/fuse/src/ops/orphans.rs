@@ -63,7 +63,7 @@ impl Filesystem {
     pub fn start_witness(&self, is_trial: bool) -> io::Result<()> {
         let mut watch = self.caches.watch.borrow_mut();
         let shelf = watch.kept(KEPT_AS).map(|it| it.try_clone_to_owned()).transpose()?;
-        // The shelf is bare only after a crash, which has failed the files' writers anyway.
+        // The shelf is bare only after an older release's crash, which has failed the files' writers anyway.
         let witness = shelf
             .and_then(|it| Witness::inherit(it, watch.connection()).ok())
             .map(Ok)

@@ -3,7 +3,8 @@
 //! 1. The daemon connects to a socket whose name it can work out from the mount table.
 //! 2. The supervisor sends its pid and the handover's length, with the connection; then the handover; then
 //!    the other descriptors that are [kept](baton_fuse_coherence::shared::kept).
-//! 3. If the daemon can read that, it sends one byte. The supervisor stops listening and hangs up.
+//! 3. The daemon enters all that in its ledger, and starts its own supervisor, which sends one byte. The old one
+//!    stops listening and hangs up.
 //!
 //! A daemon does nothing in the session before step 3. So if it fails earlier, the handover is
 //! still true, and goes to whoever comes next. Every release must speak this same protocol.
@@ -24,7 +25,7 @@ use std::{
 
 use baton_fuse_coherence::shared::{
     Supervisor,
-    kept::{CONNECTION, Kept, TABLE},
+    kept::{CONNECTION, Kept, OFFER, TABLE},
     now,
     table::Shared,
     watch::Process,
@@ -109,14 +110,34 @@ fn offer(
     rustix::net::sendmsg(&daemon, &header, &mut control, SendFlags::NOSIGNAL)?;
     daemon.write_all(handover)?;
     kept.send(&daemon)?;
+    // It has the data directory, so no stand-in could start if we gave up sooner.
+    daemon.set_read_timeout(Some(KEEP_LIMIT))?;
     daemon.read_exact(&mut [0])?;
     Ok(daemon)
+}
+
+/// It fails if the old supervisor has given up on us, and may be offering the same to another.
+pub fn accept(mut offer: &UnixStream) -> io::Result<()> {
+    offer.write_all(&[1])?;
+    offer.set_read_timeout(None)?;
+    offer.read_to_end(&mut Vec::new()).map(drop)
+}
+
+/// Takes the offer out of a new supervisor's descriptors, if there is one, and accepts it.
+pub fn accept_offer(kept: &mut Kept) -> io::Result<()> {
+    if kept.get(OFFER).is_some() {
+        accept(&kept.copy_of(OFFER)?.into())?;
+        kept.set(OFFER, None);
+    }
+    Ok(())
 }
 
 pub struct Inheritance {
     pub device: Device,
     pub handover: Handover,
     pub kept: Kept,
+    /// Unless this is [accepted](accept), all of it goes to the next daemon.
+    pub offer: UnixStream,
 }
 
 /// Takes what the node's last daemon left at this mountpoint, if anything. After an error it is
@@ -171,16 +192,12 @@ fn start_executor(how: &Supervisor, mountpoint: &Path, deposited: &Kept) -> Opti
 }
 
 fn take_over(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<Inheritance>> {
-    let Some((mut keeper, fd, pid, handover)) = hear_offer(how.owner, mountpoint)? else {
+    let Some((offer, fd, pid, handover)) = hear_offer(how.owner, mountpoint)? else {
         return Ok(None);
     };
-    let kept = Kept::receive(&keeper)?;
-    // This fails if the supervisor has given up on us, and may be offering the same to another.
-    keeper.write_all(&[1])?;
-    keeper.set_read_timeout(None)?;
-    keeper.read_to_end(&mut Vec::new())?;
+    let kept = Kept::receive(&offer)?;
     reap(pid);
-    Ok(Some(Inheritance { device: Device::new(fd), handover, kept }))
+    Ok(Some(Inheritance { device: Device::new(fd), handover, kept, offer }))
 }
 
 /// Fails if a mount is being kept there that this release cannot take over. It stays where it is.
