@@ -23,6 +23,7 @@ mod write_backs;
 use std::{
     ffi::CStr,
     io,
+    ops::Range,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
 };
 
@@ -70,7 +71,7 @@ pub enum Scope {
 /// An address in the kernel.
 type Address = u64;
 
-/// A successor takes these and the programs as they are, so a change is one of the handover's meaning.
+/// A successor takes these as they are, so a change is one of the handover's meaning.
 struct Maps {
     /// By page, as the excuses are.
     orphans: Map<Address, Orphan>,
@@ -180,9 +181,11 @@ pub struct Witness {
     maps: Maps,
     /// Those for the [`TRACEPOINTS`], and then three that are run on demand.
     programs: [Program; 6],
-    /// Another of those, which each daemon loads for itself.
+    /// Another of those. It is not shelved, since release 0.3.0 expects just the six there.
     list_held: Program,
     links: Vec<OwnedFd>,
+    /// The links run a predecessor's programs, which may be another release's.
+    has_old_links: bool,
     shelf: Shelf,
 }
 
@@ -201,6 +204,10 @@ impl Witness {
             landings: Map::create(MapKind::Hash, LANDINGS_MAX)?,
             excuses: Map::create(MapKind::Lru, EXCUSES_MAX)?,
         };
+        Self::on(maps, Vec::new(), Shelf::new()?, device)
+    }
+
+    fn on(maps: Maps, links: Vec<OwnedFd>, shelf: Shelf, device: u32) -> io::Result<Self> {
         let layout = Layout::of(&Btf::of_kernel_with("fuse")?)?;
         let author = Author { layout: &layout, maps: &maps, device: device as i32 };
         let programs = [
@@ -212,8 +219,8 @@ impl Witness {
             author.list_unseen()?,
         ];
         let list_held = author.list_held()?;
-        let mut witness =
-            Self { maps, programs, list_held, links: Vec::new(), shelf: Shelf::new()? };
+        let has_old_links = !links.is_empty();
+        let mut witness = Self { maps, programs, list_held, links, has_old_links, shelf };
         witness.programs[Self::LOOK].run(&[0])?;
         witness.shelve()?;
         Ok(witness)
@@ -235,12 +242,8 @@ impl Witness {
                 excuses: Map::adopt(next()?, EXCUSES_MAX),
             }
         };
-        let programs = [next()?, next()?, next()?, next()?, next()?, next()?].map(Program);
-        let layout = Layout::of(&Btf::of_kernel_with("fuse")?)?;
-        let list_held =
-            Author { layout: &layout, maps: &maps, device: device as i32 }.list_held()?;
-        let mut witness = Self { maps, programs, list_held, links: kept.collect(), shelf };
-        witness.shelve()?;
+        let _old_programs = [next()?, next()?, next()?, next()?, next()?, next()?];
+        let witness = Self::on(maps, kept.collect(), shelf, device)?;
         while witness.maps.pins.take(&()).is_some() {}
         Ok(witness)
     }
@@ -255,7 +258,29 @@ impl Witness {
         &self,
         scope: Scope,
     ) -> io::Result<impl FnOnce() -> io::Result<Vec<OwnedFd>> + Send + use<>> {
-        let missing = (self.links.len()..scope as usize).map(|at| {
+        self.linker(self.links.len()..scope as usize)
+    }
+
+    /// The same for our own programs beside a predecessor's, for [`Self::replace_links`]. Where both see
+    /// one orphan, it is counted twice and recorded once.
+    pub fn renewer(
+        &self,
+    ) -> io::Result<Option<impl FnOnce() -> io::Result<Vec<OwnedFd>> + Send + use<>>> {
+        self.has_old_links.then(|| self.linker(0..self.links.len())).transpose()
+    }
+
+    /// Gives the old ones.
+    pub fn replace_links(&mut self, links: Vec<OwnedFd>) -> io::Result<Vec<OwnedFd>> {
+        let old = std::mem::replace(&mut self.links, links);
+        self.has_old_links = false;
+        self.shelve().map(|()| old)
+    }
+
+    fn linker(
+        &self,
+        places: Range<usize>,
+    ) -> io::Result<impl FnOnce() -> io::Result<Vec<OwnedFd>> + Send + use<>> {
+        let missing = places.map(|at| {
             Ok((Program(crate::shortage::duplicate(&self.programs[at])?), TRACEPOINTS[at]))
         });
         let missing = missing.collect::<io::Result<Vec<_>>>()?;
@@ -269,8 +294,7 @@ impl Witness {
 
     /// Closing them detaches the programs, and may wait as attaching does. Then [forget](Self::forget).
     pub fn take_links(&mut self) -> io::Result<Vec<OwnedFd>> {
-        let links = std::mem::take(&mut self.links);
-        self.shelve().map(|()| links)
+        self.replace_links(Vec::new())
     }
 
     /// Drops the records whose end will not be seen.

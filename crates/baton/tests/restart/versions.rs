@@ -1,8 +1,36 @@
 //! Meeting a release with other formats.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
-use crate::farm::Farm;
+use crate::{
+    SOON,
+    common::within,
+    farm::Farm,
+    frame::{Mapping, open},
+};
+
+#[test]
+fn a_reload_replaces_the_ebpf_programs_even_while_they_are_attached() {
+    let farm = Farm::up();
+    farm.run("echo old >mnt/1/cache");
+    let file = open(&farm.mount(0).join("cache"));
+    let mapping = Mapping::new(&file, libc::PROT_READ | libc::PROT_WRITE);
+    assert_eq!(mapping.get(), b'o');
+    let attached = || {
+        let descriptors = fs::read_dir(format!("/proc/{}/fdinfo", farm.pid(0))).unwrap();
+        let descriptors = descriptors.filter_map(|it| fs::read_to_string(it.ok()?.path()).ok());
+        let links = descriptors
+            .filter(|it| it.contains("mm_page_free") || it.contains("mm_filemap_delete"));
+        BTreeSet::from_iter(
+            links
+                .filter_map(|it| Some(it.lines().find(|it| it.starts_with("prog_id"))?.to_owned())),
+        )
+    };
+    let old = attached();
+    assert_eq!(old.len(), 2);
+    farm.run("baton dev reload . 0");
+    within(3 * SOON, || Some(attached()).filter(|new| new.len() == 2 && new.is_disjoint(&old)));
+}
 
 #[test]
 fn a_peer_with_another_wire_version_is_refused_by_name() {

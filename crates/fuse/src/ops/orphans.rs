@@ -199,6 +199,9 @@ impl Filesystem {
         }
         self.record_orphans().await;
         let Some(_turn) = self.orphans.linking.try_enter(1) else { return };
+        if let Err(error) = self.renew_witness().await {
+            tracing::warn!(%error, "cannot replace the last daemon's witness of lost pages");
+        }
         let now = self.host().now();
         if !self.mapped_files().is_empty() {
             self.orphans.needed_at.set(now);
@@ -224,6 +227,14 @@ impl Filesystem {
             return Err(Errno::IO);
         }
         self.orphans.needed_at.set(self.host().now());
+        Ok(())
+    }
+
+    async fn renew_witness(&self) -> io::Result<()> {
+        let Some(attach) = self.with_witness(|witness| witness.renewer())? else { return Ok(()) };
+        let links = self.lookers.run(|_| attach()).await.ok_or(io::ErrorKind::OutOfMemory)??;
+        let old = self.with_witness(|witness| witness.replace_links(links))?;
+        self.lookers.run(|_| drop(old)).await;
         Ok(())
     }
 
