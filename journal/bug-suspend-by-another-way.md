@@ -24,4 +24,16 @@ The marks are gone, and with them the search of every descriptor, the rule for a
 Where the class is refused, attributes get no lifetimes. The mark also had cached access control lists dropped, so with `cache_acls` one can now be old until the supervisor runs after the resume.
 
 **Tests.** `attributes::no_cached_name_is_used_for_a_window_after_a_suspend`, in `coherence`, stops the node's processes in place of the freezer, and opens no file. It failed before: the walk took 0.2 ms.
-Two more there cover a brake that is stopped, killed or refused. No real machine was suspended: our kernel cannot be.
+Two more there cover a brake that is stopped, killed or refused.
+
+## Suspend+: a real suspend
+
+The first two guests that were suspended [never woke](testing-on-an-old-kernel.md#what-was-run), and there was no control. These ran under QEMU 7.2, on Debian's 6.12:
+
+| Suspend | With no BatonFS process | With two mounts |
+|---|---|---|
+| `freeze`, with an alarm from `rtcwake` | never woke | never woke |
+| `mem`, woken by QEMU's `system_wakeup` after 15 s | woke; the kernel's clock ran on for 50 and 9 ms | woke; it ran on for 3,777 ms |
+
+So the alarm was at fault, and the brake delays a suspend as it should. Afterwards the mount showed another node's change, and a job read on from its open file.
+That is `packaging/tests/a-machine-wakes-from-a-suspend.test`. The storage nodes sleep in the same guest, so nothing changes during the sleep. No hardware was suspended.

@@ -41,4 +41,4 @@ For 0.3.0, 76 tests ran on 6.1.0-47: `restart`, `requests`, and an eighth of `ca
 | `busy::overlapping_creates_*` | Its answers are right, but it demands that creates overlap, which takes 6.16 |
 
 Two guests with five brakes each were told to suspend, by `mem` and by `freeze`, with an alarm set. Neither was heard from again.
-No guest was tried without BatonFS, so that says nothing about the brake.
+[A control](bug-suspend-by-another-way.md#suspend-a-real-suspend) has since cleared the brake.
