@@ -15,6 +15,10 @@ daemon runs, only a port below 1024 is safe from users; SECURITY.md says so.
 
 **Cost.** Firewalls need the new ports. Nodes that exist keep theirs.
 
-**Still open for a port above 1023.** `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail. Root can bind
+**Between two daemons of the packaged service,** systemd's store now holds a second placeholder. It is stored with `FDPOLL=0`, since a socket that does not listen reports a hang-up.
+It does not listen, so that peers are still refused at once. It is stored only from level 8: an older release could not bind beside it.
+The test is `packaging/tests/no-user-takes-the-port-between-two-daemons.test`, which failed before.
+
+**Still open for a port above 1023** at boot, after a stop, and without that service. `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail. Root can bind
 beside the user's listener, with `TCP_REPAIR`. That was tried in a small program: root got the next connection, but the user won them back by binding the socket to the interface, which
-ranks it higher. And accepted sockets stayed in repair mode. Killing whoever has the port could end an innocent service. A socket unit would hold the port under systemd only, and has not been attempted.
+ranks it higher. And accepted sockets stayed in repair mode. Killing whoever has the port could end an innocent service. A socket unit would cover a boot and a stop too, but would accept connections for a node that is not there. It was not built.

@@ -109,10 +109,10 @@ fn check_places(config: &Config) -> Result<()> {
 pub fn run(args: &Args) -> Result<ExitCode> {
     signals::block()?;
     // SAFETY: no thread has been started, and no file opened or closed.
-    let deposited = unsafe { baton_fuse::Kept::from_service_manager() }?;
+    let mut deposited = unsafe { baton_fuse::Kept::from_service_manager() }?;
     // SAFETY: there is still only this thread.
     let succession = unsafe { successor::inherit_proofs() };
-    let placeholder = port::inherit();
+    let placeholder = port::inherit().or(port::withdraw(&mut deposited));
     let (text, is_stand_in) = successor::settings(&args.settings.config)?;
     let config = args.settings.apply_to(&text)?;
     let credentials = config.load_credentials()?;
@@ -159,6 +159,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             succession,
             port: Arc::new(listener.socket()?),
         };
+        node.rpc.host().spawn(port::deposit(Arc::downgrade(&node.port), machine.level()));
         let mount = config.mount.clone().map(|mountpoint| {
             let supervisor = successor::supervisor(args, &text, node.owner)?;
             io::Result::Ok(baton_fuse::Options {

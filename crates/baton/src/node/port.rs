@@ -1,15 +1,19 @@
-//! Keeps the node's port through a reload. Any user could take it if it were free for a moment.
+//! Keeps the node's port through a reload, a restart or a crash. Any user could take it if it were free for a moment.
 //!
 //! The old listener is left to the new daemon as a *placeholder*: still bound, but not listening.
 //! Only the same user can bind beside it. So if the new daemon hangs, a stand-in still gets the port.
+//! The service manager keeps another placeholder, for the times at which no daemon runs.
 
 use std::{
     env, fs, io,
     net::{SocketAddr, TcpListener},
-    os::fd::{AsRawFd, FromRawFd, RawFd},
+    os::fd::{AsFd, AsRawFd, FromRawFd, RawFd},
     process::Command,
+    sync::Weak,
 };
 
+use baton_fuse::Kept;
+use baton_wire::Level;
 use rustix::{
     io::{FdFlags, fcntl_setfd},
     net::{
@@ -17,9 +21,38 @@ use rustix::{
         sockopt::{set_socket_reuseaddr, set_socket_reuseport},
     },
 };
+use tokio::sync::watch;
 
 /// The placeholder's number, and what `/proc` calls it.
 const VARIABLE: &str = "BATON_PORT";
+
+/// Gives the service manager, if there is one, a placeholder for the listener's port.
+pub async fn deposit(listener: Weak<TcpListener>, mut level: watch::Receiver<Level>) {
+    // Until then the machine may go back to a release that could not start beside it.
+    if env::var_os("NOTIFY_SOCKET").is_some()
+        && level.wait_for(|level| *level >= Level(8)).await.is_ok()
+        && let Some(listener) = listener.upgrade()
+    {
+        match placeholder_beside(&listener) {
+            Ok(placeholder) => Kept::deposit(Kept::PORT, Some(placeholder.as_fd())),
+            Err(error) => tracing::warn!(%error, "nothing will hold the port between two daemons"),
+        }
+    }
+}
+
+fn placeholder_beside(listener: &TcpListener) -> io::Result<TcpListener> {
+    set_socket_reuseport(listener, true)?;
+    let placeholder = bind_beside_placeholder(listener.local_addr()?)?;
+    set_socket_reuseaddr(&placeholder, false)?;
+    Ok(placeholder)
+}
+
+/// Takes that placeholder out of what the service manager has given back.
+pub fn withdraw(deposited: &mut Kept) -> Option<TcpListener> {
+    let placeholder = deposited.copy_of(Kept::PORT).ok()?;
+    deposited.set(Kept::PORT, None);
+    Some(placeholder.into())
+}
 
 /// Makes the listener a placeholder, for the program that this process is about to become.
 pub fn bequeath(socket: &TcpListener, successor: &mut Command) -> io::Result<()> {

@@ -41,7 +41,7 @@ pub fn occupy(
     let had_port = is_stand_in
         || placeholder
             .as_ref()
-            .is_some_and(|it| it.local_addr().is_ok_and(|at| at == config.listen));
+            .is_some_and(|it| it.local_addr().is_ok_and(|at| at.port() == config.listen.port()));
     let settle = |(disk, tenancy): (Arc<dyn Disk>, Tenancy), had_port| -> Result<_> {
         if tenancy.refusal.is_some() && !is_stand_in {
             // Neither of us has the directory's lock, which would show that one is running.

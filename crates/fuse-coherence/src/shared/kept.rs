@@ -34,6 +34,9 @@ const MESSAGE_LEN: usize = 1024;
 pub struct Kept(BTreeMap<String, Arc<OwnedFd>>);
 
 impl Kept {
+    /// Only the service manager keeps this one, which holds the node's port.
+    pub const PORT: &str = "port";
+
     /// Those that the service manager has started this process with.
     ///
     /// # Safety
@@ -51,8 +54,9 @@ impl Kept {
 
     /// Gives the service manager, if there is one, this in place of what it has under that name.
     pub fn deposit(name: &str, fd: Option<BorrowedFd>) {
-        // systemd refuses an `O_PATH` descriptor if it is to watch that.
-        let unwatched = (name == DOOR).then_some(NotifyState::Custom("FDPOLL=0"));
+        // systemd refuses an `O_PATH` descriptor if it is to watch that, and drops a socket that does not listen.
+        let unwatched =
+            matches!(name, DOOR | Self::PORT).then_some(NotifyState::Custom("FDPOLL=0"));
         let name = NotifyState::FdName(name);
         let how = Vec::from_iter([NotifyState::FdStore, name.clone()].into_iter().chain(unwatched));
         let store = |fd| sd_notify::notify_with_fds(&how, &[fd]);
