@@ -8,6 +8,9 @@
 
 **Cause.** The stop unmounts the dead mount (`detach`, `fuse-sys/src/mount.rs`). Linux does not pass an unmount on to a copy that has mounts on it, and puts each later mount beneath that copy.
 
-**Not fixed yet.** The fix to try: leave the dead mount in place while its file system is still in use, and mount on top, as is done for lost locks.
+**Tried, and removed.** The commit "Mount on top of a dead mount that has volumes inside" left such a mount in place, as is done for lost locks. The container got the tree back.
+But the new mount hid its inner volumes, with no error. On a real cluster, a file that it wrote to its private tmpfs appeared on another node, and it overwrote an asset that it had bound read-only. `ENOTCONN` is the lesser harm.
+
+**Not tried:** to enter each container and mount its volumes again. They can be reached only through the dead mount, whose lookups fail.
 
 **Test.** `gateways`: `a_container_with_a_volume_inside_the_tree_outlives_a_stop`, which is expected to fail.

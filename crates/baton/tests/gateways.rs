@@ -222,5 +222,7 @@ fn a_container_with_a_volume_inside_the_tree_outlives_a_stop() {
         pid=$(cat pid/node-0.pid); kill $pid
         while grep -qs 'State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.01; done
         baton dev restart . 0; echo saved >mnt/0/scene
-        nsenter --target $container --mount grep saved $PWD/above/0/scene"#);
+        nsenter --target $container --mount grep saved $PWD/above/0/scene
+        nsenter --target $container --mount touch $PWD/above/0/scratch/private
+        [ ! -e mnt/0/scratch/private ]"#);
 }

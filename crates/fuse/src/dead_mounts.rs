@@ -90,7 +90,7 @@ pub fn replace(path: &Path, owner: Owner, manner: mount::Manner) -> io::Result<(
         if locks.has_unseen_holder() && signed.iter().any(|it| it.0 == dead) {
             return false;
         }
-        let must_stay = locks.may_be_believed_in() || has_volumes(dead);
+        let must_stay = locks.may_be_believed_in();
         for (_, id) in signed.iter().filter(|it| it.0 == dead && !must_stay) {
             Estate::of(dead).unsign(owner, *id);
         }
@@ -98,17 +98,6 @@ pub fn replace(path: &Path, owner: Owner, manner: mount::Manner) -> io::Result<(
     })?;
     mount::connection_at(path)?.inspect(|connection| Estate::of(*connection).begin());
     Ok(mounted)
-}
-
-/// Whether some namespace has another mount inside this one. Linux would not pass an unmount on to there.
-pub fn has_volumes(connection: u32) -> bool {
-    let device = format!("0:{connection}");
-    processes::all().into_iter().flatten().any(|process| {
-        let table = fs::read_to_string(format!("/proc/{process}/mountinfo")).unwrap_or_default();
-        let mounts = Vec::from_iter(table.lines().map(|it| Vec::from_iter(it.split(' '))));
-        let mut copies = mounts.iter().filter(|it| it[2] == device);
-        copies.any(|copy| mounts.iter().any(|it| it[1] == copy[0] && it[4] != copy[4]))
-    })
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

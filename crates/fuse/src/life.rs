@@ -453,8 +453,6 @@ impl Mount {
             holders.estate.note_purged();
         }
         let must_stay = geteuid().is_root() && holders.are_any(&self.client);
-        let connection = self.caches.watch.borrow().connection();
-        let must_stay = must_stay || geteuid().is_root() && dead_mounts::has_volumes(connection);
         let end = if must_stay { mount::abort } else { mount::unmount };
         let ended = end(&self.mountpoint);
         if let Err(error) = &wound_down {
