@@ -307,5 +307,7 @@ fn an_outage_that_no_syncfs_has_met_fails_none_afterwards() {
     daemons.into_iter().for_each(|it| signal(it, libc::SIGSTOP));
     thread::sleep(Duration::from_secs(40));
     daemons.into_iter().for_each(|it| signal(it, libc::SIGCONT));
+    // Until the node is back in touch, a call gives up at once.
+    crate::within(Duration::from_secs(60), || fs::write(cluster.mount(1).join("probe"), "x").ok());
     assert_eq!(file.sync_all().is_ok(), rustix::fs::syncfs(&file).is_ok());
 }
