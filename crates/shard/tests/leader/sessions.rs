@@ -195,7 +195,7 @@ fn a_condemned_chunk_can_never_be_committed() {
         let condemn = Condemn { shard: ino.shard(), chunks: vec![named.id, stray.id] };
         let garbage = store.call(mount.leader(ino.shard()), &condemn, ms(1000)).await;
         assert_eq!(garbage, Ok(Ok(vec![stray.id])));
-        assert_eq!(append_chunk(&mount, stray).await, Err(Errno::IO));
+        assert_eq!(append_chunk(&mount, stray).await, Err(Errno::AGAIN));
         assert_eq!(append_chunk(&mount, later).await, Ok(()));
     });
 }
