@@ -12,8 +12,11 @@
 
 **Cost.** None.
 
-**Test.** `mappings`: `crowds::a_node_that_comes_back_does_not_refresh_the_files_that_it_can_no_longer_write`, which counted 205 requests for 200 files before. In the finder's case, with a development build, the waiting reads ended 15 s after the pause.
+**Test.** `mappings`: `crowds::a_node_that_comes_back_does_not_refresh_the_files_that_it_can_no_longer_write`, which counted 205 requests for 200 files before.
 
 ## What is left
+
+The finder's case still failed in 3 runs of 3, with a development build on an overloaded machine. The waiting reads ended 15 s and 27 s after the pause in two, and calls later stalled again for over 10 s.
+In the other they were still waiting after 65 s. In two profiles the largest items were passes over all open files, such as `review_stakes` and `locked_handles`. We did not find the cause of the later stalls.
 
 A fenced descriptor that can read still reaches the kernel's size and pages, so its file is refreshed as before.

@@ -40,6 +40,9 @@ An outside tester of this fix (a model) found three faults. Each has a test in `
 | queues-3 | A reload failed after 45 s. It had parked the read-ahead that the copy was waiting for. | Reads of pages go on while a copy is under way. |
 | queues-6 | After an append of exactly 1 MiB, the next call's first piece passed for a later one, and no copy was made. | The thread's count of finished writes tells the calls apart. |
 
+It also saw a short count after a crash, with the whole record in the file. The descriptor then gives `EIO`, so the rest cannot be written twice
+(`restart`: `crashes::a_crash_amid_a_long_append_leaves_a_true_count_or_fails_the_descriptor`).
+
 ## What is left
 
 These still keep the token between pieces, and return a short count if they stall for 5 s: calls that `/proc` hides, AIO, splices, calls with hundreds of buffers, writes through the page cache, records that find no room in the 256 MiB,

@@ -234,3 +234,20 @@ fn a_move_that_is_under_way_at_a_crash_succeeds_or_gives_eio() {
         ));
     });
 }
+
+/// The file may have more of the record than the call counts, so the rest must not be written again.
+#[test]
+fn a_crash_amid_a_long_append_leaves_a_true_count_or_fails_the_descriptor() {
+    let farm = Farm::up();
+    farm.run(START);
+    let log = File::options().append(true).create(true).open(farm.mount(0).join("reel")).unwrap();
+    let size = || fs::metadata(farm.mount(1).join("reel")).unwrap().len();
+    let count = thread::scope(|scope| {
+        let append = scope.spawn(|| rustix::io::write(&log, &vec![1; 48 << 20]));
+        while size() < 2 << 20 && !append.is_finished() {}
+        farm.end(0, "KILL");
+        farm.run(START);
+        append.join().unwrap().unwrap_or(0)
+    });
+    assert!(size() == count as u64 || rustix::io::write(&log, b"rest").is_err());
+}
