@@ -21,6 +21,9 @@ That rests on the kernel's inner order, so each daemon tries it once. If no `SET
 
 On 6.1, `syncfs` at first succeeded as the mount died. The supervisor failed the `SETATTR`, which lets the flusher go on, before anything had failed the page. It now leaves that request to the abort.
 
+An outside tester (a model) of this fix found that `syncfs` hung for good once the holder had been killed, as the daemon itself does after a long pause. The next holder waited for that one's exit, the exit for its barrier, and the barrier
+for the next. A new holder now starts at once (`syncfs_goes_on_after_the_holder_has_been_killed`).
+
 **Cost.** The first fault of a page that can be stored into waits for a barrier. In a development build on a busy machine, an `echo` into a new file that had to put one up took 5 to 10 ms, and 21 ms with the holder's start.
 The flusher also trips a barrier by itself, about every 30 s. The daemon then opens each file that has dirty pages. While it is stopped, `syncfs` waits for it, and so does `sync` on older kernels.
 By reading, a suspend can fail if the daemon is frozen while the flusher waits for it.
@@ -31,4 +34,5 @@ By reading, a suspend can fail if the daemon is frozen while the flusher waits f
 
 - On 7.3, `sync` with no file only wakes the flusher of a FUSE mount (`SB_I_NO_DATA_INTEGRITY`). That now starts the commit. It does wait for block devices, so a dirty page of a loop device over a hidden file might hold it. That has not been tried.
 - No barrier is up during a reload, or beside over 4 MiB of such pages under a memory limit of cgroup v1, where [it got jobs killed](bug-l1-syncfs-saves-nothing.md). No write is buffered then, but stores are missed.
+- A fault waits only a second for its barrier. If the holder takes longer, stores are missed until that is up.
 - The flusher may [end a call before it comes to the tripwire](bug-l1-syncfs-with-no-sure-barrier.md#what-is-left).

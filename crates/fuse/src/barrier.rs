@@ -259,6 +259,9 @@ impl Barriers {
             return self.lift(&self.open, Ok(()));
         }
         self.stay_open().await;
+        if self.is_open_one(|it| it.is_abandoned) {
+            self.holder.end();
+        }
         self.changed.until(|| self.closed.borrow().is_none()).await;
         self.closed.swap(&self.open);
         let saved = self.await_saves().await;

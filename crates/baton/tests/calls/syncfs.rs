@@ -311,3 +311,24 @@ fn an_outage_that_no_syncfs_has_met_fails_none_afterwards() {
     crate::within(Duration::from_secs(60), || fs::write(cluster.mount(1).join("probe"), "x").ok());
     assert_eq!(file.sync_all().is_ok(), rustix::fs::syncfs(&file).is_ok());
 }
+
+/// The holder's exit waits for its barrier, and that for the next holder's.
+#[test]
+fn syncfs_goes_on_after_the_holder_has_been_killed() {
+    let cluster = Cluster::up();
+    let (root, (word, _other)) = (File::open(cluster.mount(1)).unwrap(), Word::store(&cluster));
+    let daemon = cluster.pid(1);
+    cluster.sh(&format!(
+        "for child in $(cat /proc/{daemon}/task/*/children); do
+            if grep -qs hold-barriers /proc/$child/cmdline; then kill -KILL $child; fi
+        done"
+    ));
+    word.set(b'c');
+    let (sender, outcome) = mpsc::channel();
+    thread::spawn(move || sender.send(rustix::fs::syncfs(root)));
+    let outcome = outcome.recv_timeout(Duration::from_secs(40));
+    if outcome.is_err() {
+        signal(daemon, libc::SIGKILL);
+    }
+    assert_eq!(outcome, Ok(Ok(())));
+}

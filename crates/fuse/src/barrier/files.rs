@@ -35,7 +35,7 @@ pub(super) struct Barrier {
     pub is_up: bool,
     pub is_in_the_way: bool,
     /// Its holder has been killed, and is waiting for the verdict's write-back.
-    is_abandoned: bool,
+    pub is_abandoned: bool,
     /// It has a predecessor's trip.
     pub must_fail: bool,
     /// The requests on which the flusher waits.

@@ -49,10 +49,30 @@ impl Drop for Leash {
 
 /// The daemon's end. The process is started when it is first needed, and ends with the socket.
 #[derive(Default)]
-pub(super) struct Holder(Mutex<Option<(Child, UnixStream)>>);
+pub(super) struct Holder(Mutex<Processes>);
+
+#[derive(Default)]
+struct Processes {
+    current: Option<(Child, UnixStream)>,
+    /// One cannot end before its barriers have been lifted, and those may be waiting for its successor's.
+    killed: Vec<Child>,
+}
+
+impl Processes {
+    fn kill(&mut self) {
+        if let Some((mut process, socket)) = self.current.take() {
+            let _ = (socket.shutdown(Shutdown::Both), process.kill());
+            self.killed.push(process);
+        }
+    }
+
+    fn reap(&mut self) {
+        self.killed.retain_mut(|process| matches!(process.try_wait(), Ok(None)));
+    }
+}
 
 impl Holder {
-    /// Has a barrier put up. It may wait for the last process, and that for its barrier to be lifted.
+    /// Has a barrier put up.
     pub fn ask(&self, door: BorrowedFd, with_trial: bool, copies_pages: bool) -> io::Result<Leash> {
         let (mut ours, theirs) = UnixStream::pair()?;
         ours.write_all(&[with_trial, copies_pages].map(u8::from))?;
@@ -60,28 +80,25 @@ impl Holder {
     }
 
     fn pass(&self, fds: &[BorrowedFd; 2]) -> io::Result<()> {
-        let mut slot = self.0.try_lock().map_err(|_| io::ErrorKind::ResourceBusy)?;
-        if let Some((process, socket)) = &mut *slot {
-            if send(socket, fds).is_ok() {
-                return Ok(());
-            }
-            process.kill().and_then(|()| process.wait())?;
+        let mut processes = self.0.try_lock().map_err(|_| io::ErrorKind::ResourceBusy)?;
+        processes.reap();
+        if processes.current.as_ref().is_some_and(|(_, socket)| send(socket, fds).is_ok()) {
+            return Ok(());
         }
+        processes.kill();
         let (ours, theirs) = UnixStream::pair()?;
         let mut command = Command::new("/proc/self/exe");
         command.arg0(std::env::args_os().next().unwrap_or_default()).arg(HOLDER_COMMAND);
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
-        send(&slot.insert((command.current_dir("/").spawn()?, ours)).1, fds)
+        send(&processes.current.insert((command.current_dir("/").spawn()?, ours)).1, fds)
     }
 
     /// Starts ending the process. True once it has gone.
     pub fn end(&self) -> bool {
-        let Ok(mut slot) = self.0.try_lock() else { return false };
-        slot.take_if(|(process, socket)| {
-            let _ = (socket.shutdown(Shutdown::Both), process.kill());
-            !matches!(process.try_wait(), Ok(None))
-        });
-        slot.is_none()
+        let Ok(mut processes) = self.0.try_lock() else { return false };
+        processes.kill();
+        processes.reap();
+        processes.killed.is_empty()
     }
 }
 
