@@ -83,18 +83,6 @@ impl Caches {
         Some(OwnNotice { caches: self, notice, ino, from: (from.0, from.1.clone()), checks_walks })
     }
 
-    /// Ends once the locks that the move will need have been free, if a program works in the directory.
-    pub async fn pass_locks_of_move(&self, ino: Ino, to: Ino) {
-        let Some((parent, name)) = self.place_of(self.own_node(ino)) else { return };
-        if self.workplaces().await.contains(&ino) {
-            let way = |dir| (self.path_of(dir).unwrap_or_default(), name.clone());
-            let (ways, how) =
-                ([parent, self.own_node(to)].map(way), rustix::fs::RenameFlags::WHITEOUT);
-            // It takes the locks, and is then refused.
-            self.door.rename_alone(crate::DOOR.into(), ways, how).1.await;
-        }
-    }
-
     /// False if it was known already.
     pub fn add_notice(&self, notice: u64, ino: Ino, to: Ino) -> bool {
         let notices = &mut self.places.borrow_mut().notices;

@@ -397,9 +397,6 @@ impl Filesystem {
         let places = [(request.node, name), (to_dir, to_name)];
         let moves = self.moves(request, places, mode);
         let mut notices = self.try_turn(request, &places, &moves).await;
-        if notices.as_ref().is_some_and(|it| !it.is_prepared) {
-            return Err(Errno(libc::EBUSY));
-        }
         let leaving = places.iter().take(1 + usize::from(mode == RenameMode::Exchange));
         let leaving = leaving.filter(|_| notices.is_some());
         let own = join_all(leaving.map(|it| self.take_own_notice(request, *it))).await;

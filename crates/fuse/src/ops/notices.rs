@@ -31,8 +31,6 @@ pub(super) struct Given {
     unsettled: Vec<(Ino, Lasting)>,
     /// Counts this mount as one that has a turn.
     pub mover: Option<Rc<()>>,
-    /// Every mount has answered in time.
-    pub is_prepared: bool,
     /// The claim under which they were given.
     pub claim: Option<Box<Given>>,
 }
@@ -61,13 +59,11 @@ impl Filesystem {
         let notices = moves
             .iter()
             .map(async |&(ino, to)| (ino, self.client.give_notice(ino, to, rank).await));
-        let began = self.host().now();
         Given {
             client: self.client.clone(),
             host: self.host().clone(),
             unsettled: join_all(notices).await,
             mover: (!moves.is_empty()).then(|| self.movers.clone()),
-            is_prepared: self.host().now() - began < PUSH_LIMIT,
             claim: None,
         }
     }
@@ -82,7 +78,6 @@ impl Filesystem {
             });
         }
         self.caches.end_lifetime(to).await;
-        self.caches.pass_locks_of_move(ino, to).await;
         // For the walks that are past the parent already.
         let _ = self.is_unmoved(notice, ino).await;
     }
