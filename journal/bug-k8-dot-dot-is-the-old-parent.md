@@ -148,6 +148,7 @@ A rename takes the mutex before the parents' locks, and before it sends any requ
 The other node's rename must then return unfollowed, or wait for as long. That page may be a dead node's, so waiting would break promise 5 for renames that take 2 s today.
 `jams::a_working_directory_follows_a_move_while_a_rename_on_its_own_mount_is_stuck` shows the old path, and the test before it shows the move being followed once the lock is free.
 
+Refusing the rename instead [was tried](bug-k8-p7c-refusing-and-waiting.md).
 Meanwhile a program that enters by the new name must wait as long, or get a second id. Only one id can have the name, so the other's `getcwd` fails once that is looked up.
 
 ### What that left

@@ -19,3 +19,5 @@ Nor can the kernel be made to ask. `fuse_do_setattr` skips its check (`ATTR_FORC
 Without it `fuse_permission` would ask nothing about the directories of a path either, so a cached name would be open to every user.
 
 **Tests.** The first four in `coherence/owners.rs`, and the last in the simulator's `cluster/pushes.rs`. The one with a stopped daemon is expected to fail.
+
+Waiting for the lease [was tried](bug-k8-p7c-refusing-and-waiting.md).

@@ -17,10 +17,10 @@ impl Client {
     pub async fn push(&self, ino: Ino, what: Lasting) {
         let pushed = self.ask(ino.shard(), Query::Push { ino, what: what.clone() });
         match what {
-            Lasting::Owner | Lasting::Place | Lasting::Settled { .. } | Lasting::Renamed(_) => {
-                drop(pushed.await)
+            Lasting::Place | Lasting::Settled { .. } | Lasting::Renamed(_) => drop(pushed.await),
+            Lasting::Owner | Lasting::Moving { .. } => {
+                drop(self.0.host.timeout(PUSH_LIMIT, pushed).await)
             }
-            Lasting::Moving { .. } => drop(self.0.host.timeout(PUSH_LIMIT, pushed).await),
         }
     }
 

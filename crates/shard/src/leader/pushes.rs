@@ -247,11 +247,7 @@ impl Leader {
         while !self.map.council().call(&IsOutOfTouch(node)).await {
             self.host().sleep(RETRY).await;
         }
-        self.map.changed().until(|| !self.has_lease(node)).await;
-    }
-
-    fn has_lease(&self, node: NodeId) -> bool {
-        self.map.get().sessions.get(&node).is_some_and(|it| it.incarnation > it.expired_through)
+        self.acquaintances.borrow_mut().mute.insert(node);
     }
 
     /// A silent mount is not revoked: that would not make its kernel let go of these.
@@ -260,10 +256,7 @@ impl Leader {
         let began = self.host().now();
         let (mut silences, mut heard) = (0, began);
         // Attempts fail at once while a mount is reloading.
-        while silences < SILENT_ATTEMPTS
-            || self.host().now() - heard < WINDOW
-            || self.has_lease(node)
-        {
+        while silences < SILENT_ATTEMPTS || self.host().now() - heard < WINDOW {
             let Some(is_done) = self.routes.call(node, &push).await else {
                 silences += 1;
                 self.host().sleep(RETRY).await;
