@@ -1,4 +1,4 @@
-# reloads-6: a directory's rename waits with no limit for a background job on another node
+# reloads-6: a directory's rename waits with no limit for a background job on another node (partly open)
 
 **Found by** an outside tester of reloads (a model).
 
@@ -9,10 +9,13 @@
 **Cause,** by reading. `steps_taken` (`fuse-coherence/src/ttl/in_flight.rs`) waits until each thread that has been let into the parent has run again, though it may want another name.
 `drain_walks` (`fuse-coherence/src/moves/places.rs`) stops the clock of 2 s meanwhile.
 
-**Fix.** Priority inheritance. After 0.5 s, a helper makes each such thread real-time for 0.1 ms at each look, until it has taken its step (`fuse-sys/src/nudge.rs`). Evictions wait for the same threads, and gain likewise.
+**Tried.** Priority inheritance. After 0.5 s, a helper makes each such thread real-time for 0.1 ms at each look, until it has taken its step (`fuse-sys/src/nudge.rs`). Evictions wait for the same threads, and gain likewise.
 A time limit would bring back a false `ENOENT` from `getcwd`. A lower niceness would not help a job whose whole control group is starved. Neither was built.
 
-**Cost.** A program can see that policy during the loan, and a child that it starts just then has the ordinary policy and niceness.
-A kernel that gives the job's control group no real-time budget refuses the loan, and the wait is then as before.
+**That caused a worse bug** (syncs-2), which a tester of the fix (a model) found. A child that is born during a loan must not stay real-time, and the kernel then resets its niceness too. So idle jobs' children ran at the ordinary priority for good.
+Only threads that have the ordinary policy and niceness now get loans. That leaves this bug open for jobs of low priority, as in the tester's case.
+To mend such children afterwards would miss one whose parent is put off in the middle of its `fork`, so that was not built.
 
-**Tests.** `coherence`: `latecomers::a_starved_thread_does_not_hold_up_others_in_its_directory`, which failed before, and `sleepers::a_move_does_not_wait_long_for_a_starved_walker`. The tester's own case needs a machine to itself, and was not run again.
+**Cost.** A program can see that policy during the loan. A kernel that gives the job's control group no real-time budget refuses it.
+
+**Tests.** `coherence`: `latecomers::a_starved_thread_does_not_hold_up_others_in_its_directory` and `sleepers::a_move_does_not_wait_long_for_a_starved_walker`. They passed with loans for all, and are expected to fail now. No test shows a loan to an ordinary thread.

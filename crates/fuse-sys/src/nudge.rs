@@ -10,6 +10,7 @@ use std::{
 };
 
 use futures::channel::oneshot;
+use rustix::process::{Pid, getpriority_process};
 
 use crate::{
     aside::set_policy,
@@ -37,13 +38,36 @@ pub async fn nudge(threads: Vec<u32>) {
 }
 
 fn lend(thread: libc::pid_t) {
-    // SAFETY: the call takes no address.
-    let policy = || unsafe { libc::syscall(libc::SYS_sched_getscheduler, thread) } as libc::c_int;
-    let (own, fair) = (policy(), [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE]);
-    if fair.contains(&(own & !libc::SCHED_RESET_ON_FORK)) && set_policy(thread, LENT, 1) {
+    if is_ordinary(thread) && set_policy(thread, LENT, 1) {
         thread::sleep(LOAN);
-        if policy() == LENT {
-            set_policy(thread, own, 0);
+        if policy(thread) == LENT {
+            set_policy(thread, libc::SCHED_OTHER, 0);
+        }
+    }
+}
+
+/// A child that is born during a loan gets the ordinary policy and niceness, so its parent must have no others.
+fn is_ordinary(thread: libc::pid_t) -> bool {
+    policy(thread) == libc::SCHED_OTHER && getpriority_process(Pid::from_raw(thread)) == Ok(0)
+}
+
+fn policy(thread: libc::pid_t) -> libc::c_int {
+    // SAFETY: the call takes no address.
+    unsafe { libc::syscall(libc::SYS_sched_getscheduler, thread) as libc::c_int }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_whose_children_would_lose_its_priority_gets_no_loan() {
+        let ways: [fn() -> bool; 2] = [
+            || set_policy(0, libc::SCHED_IDLE, 0),
+            || rustix::process::setpriority_process(None, 19).is_ok(),
+        ];
+        for lower in ways {
+            assert!(thread::spawn(move || lower() && !is_ordinary(0)).join().unwrap());
         }
     }
 }
