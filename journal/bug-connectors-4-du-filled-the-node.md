@@ -6,7 +6,7 @@ An outside tester of connectors (a model) found it. `baton du --depth 100000` of
 
 **Fix.** The node sends each shown directory's name and parent, and the command joins them. Deeper directories are added to their shown ancestor as they are met. A user is refused once over 100,000 would be shown.
 
-**What is left.** To count each once, the node still keeps the number of every directory and hard-linked file that it passes, and a few words for each directory yet to be visited. The other commands were not tried at a large size.
+**What is left.** To count each once, the node still keeps the number of every directory and hard-linked file that it passes, and a few words for each directory yet to be visited. [The other commands](bug-what-a-user-can-cost-a-node.md) were tried later.
 
 **Cost.** None in time.
 

@@ -48,7 +48,7 @@ impl Subject {
         let Self { ino, ref typed, dir } = *self;
         let link = dir.zip(typed.last().map(Name::cookie));
         viewer.path_of(admin, map, ino, typed).await.is_some()
-            || viewer.path_through(admin, map, ino, link, typed).await.is_some()
+            || viewer.path_through(admin, map, ino, link, typed, usize::MAX).await.is_some()
     }
 }
 

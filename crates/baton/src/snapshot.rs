@@ -127,7 +127,10 @@ fn diff(Diff { old, new, target, null, prune }: &Diff) -> Result<()> {
     let mut paths = target.run(async |admin| {
         let reader = reader(&admin).await?;
         let [old, new] = [old, new].map(|name| number_of(name, &reader.map().get()));
-        reader.diff(old?, new?, listing).await.context("cannot read both snapshots")
+        match reader.diff(old?, new?, listing).await {
+            Err(baton_wire::Errno::LOOP) => anyhow::bail!(baton_snapshot::HAS_LOOP),
+            paths => paths.context("cannot read both snapshots"),
+        }
     })?;
     // rsync takes these for comments, even with `-0`.
     for path in paths.iter_mut().filter(|path| *prune && matches!(path[..], [b'#' | b';', ..])) {

@@ -35,6 +35,8 @@ const MOUNT_PATIENCE: Duration = Duration::from_millis(500);
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 /// Among this many of the busiest files, a user is shown those that they may see.
 const CANDIDATES_MAX: usize = 48;
+/// Files that lie deeper are not named.
+const DEPTH_MAX: usize = 64;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -195,7 +197,7 @@ pub async fn busiest(admin: &Admin, map: &ClusterMap, rows: usize, viewer: &View
     let is_operator = *viewer == Viewer::Operator;
     files.truncate(if is_operator || rows == 0 { rows } else { CANDIDATES_MAX });
     let named = files.into_iter().map(async |(ino, row)| {
-        let path = viewer.path_of(admin, map, ino, &[]).await;
+        let path = viewer.path_within(admin, map, ino, &[], DEPTH_MAX).await;
         let name = path.or_else(|| is_operator.then(|| format!("(inode {ino})").into()))?;
         Some(Row { name, ..row })
     });

@@ -46,8 +46,20 @@ impl Viewer {
         ino: Ino,
         typed: &[Name],
     ) -> Option<Vec<u8>> {
+        self.path_within(admin, map, ino, typed, usize::MAX).await
+    }
+
+    /// The same, unless it has more names than this. Each costs a request, and any user can nest without end.
+    pub async fn path_within(
+        &self,
+        admin: &Admin,
+        map: &ClusterMap,
+        ino: Ino,
+        typed: &[Name],
+        depth_max: usize,
+    ) -> Option<Vec<u8>> {
         let place = locate(admin, map, ino, None).await?.place;
-        self.path_through(admin, map, ino, place, typed).await
+        self.path_through(admin, map, ino, place, typed, depth_max).await
     }
 
     /// The same for the name at this cookie of this directory, if that means the inode.
@@ -58,19 +70,23 @@ impl Viewer {
         mut ino: Ino,
         mut place: Option<(Ino, u64)>,
         typed: &[Name],
+        depth_max: usize,
     ) -> Option<Vec<u8>> {
-        let (mut path, mut typed) = (Vec::new(), typed.iter().rev());
+        let (mut names, mut typed) = (Vec::new(), typed.iter().rev());
         // Moves in the meantime can lead in a circle.
         let mut seen = HashSet::new();
-        while let Some((dir, cookie)) = place.filter(|_| seen.insert(ino)) {
+        while let Some((dir, cookie)) =
+            place.filter(|_| names.len() < depth_max && seen.insert(ino))
+        {
             let parent = locate(admin, map, dir, Some(cookie)).await?;
             let (name, _) = parent.child.filter(|(_, entry)| entry.ino == ino)?;
             let needed = if typed.next() == Some(&name) { SEARCH } else { LIST };
             self.may(needed, parent.permissions.as_ref()).then_some(())?;
-            path = [b"/", &name.0[..], &path].concat();
+            names.push([b"/", &name.0[..]].concat());
             (ino, place) = (dir, parent.place);
         }
-        (ino == Ino::ROOT).then(|| if path.is_empty() { "/".into() } else { path })
+        names.reverse();
+        (ino == Ino::ROOT).then(|| if names.is_empty() { "/".into() } else { names.concat() })
     }
 
     /// Whether they may read and search a directory, once they have reached it.

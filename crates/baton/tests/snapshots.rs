@@ -36,6 +36,14 @@ impl Studio<'_> {
         self.0.sh(&format!("{REFUSED}{HELPERS}\n{script}"))
     }
 
+    /// Has node 0 show what the script leaves in the root as `past/s`.
+    fn show_on_a_small_node(&self, fill: &str) {
+        self.sh(r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\",
+            s/^# cached_files.*/cached_files = 200/" conf/0/node.toml"#);
+        self.0.dev("reload", &["0"]);
+        self.sh(&format!("(cd mnt/1; {fill}); baton snapshot create s"));
+    }
+
     fn pinned_bytes(&self) -> u64 {
         common::load::status(self.0)["snapshots"]["pinned_bytes"].as_u64().unwrap()
     }
@@ -302,4 +310,50 @@ fn a_nodes_snapshots_can_be_read_while_its_link_to_a_leader_is_cut() {
         serde_json::from_str(&studio.sh("baton explain mnt/0/scene --json")).unwrap();
     cluster.dev("cut", &["--from", &report["leader"].to_string(), "--to", "5"]);
     studio.sh("sleep 3; grep saved mnt/5/scene; grep saved past/monday/scene");
+}
+
+#[test]
+fn many_open_directories_of_a_snapshot_take_little_of_the_nodes_memory() {
+    let cluster = Cluster::up();
+    let studio = Studio(&cluster);
+    studio.show_on_a_small_node("seq -f %0250g 300 | xargs touch");
+    let peak_mib = || common::process_figure(cluster.pid(0), "VmHWM") >> 10;
+    let before = peak_mib();
+    studio.sh(r#"ulimit -n 4096; python3 -c 'import os
+for it in [os.scandir("past/s") for _ in range(3000)]: next(it)'"#);
+    assert!(peak_mib() < before + 128, "from {before} to {} MiB", peak_mib());
+}
+
+/// Whether the kernel has the file's first page.
+fn is_cached(path: &std::path::Path) -> bool {
+    use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+    let (file, mut state) = (std::fs::File::open(path).unwrap(), 0);
+    // SAFETY: the mapping is new, has one page, and is never touched.
+    unsafe {
+        let page =
+            mmap(std::ptr::null_mut(), 1, ProtFlags::READ, MapFlags::SHARED, file, 0).unwrap();
+        assert_eq!(libc::mincore(page, 1, &mut state), 0);
+        munmap(page, 1).unwrap();
+    }
+    state & 1 == 1
+}
+
+#[test]
+fn a_mount_of_snapshots_keeps_no_more_files_than_cached_files() {
+    if common::is_linux_before([6, 18]) {
+        return;
+    }
+    let cluster = Cluster::up();
+    let studio = Studio(&cluster);
+    studio.show_on_a_small_node("for it in {1..600}; do echo $it > $it; done");
+    studio.sh("cat past/s/*");
+    // A file's pages go with its inode.
+    let cached =
+        || (1..=600).filter(|it| is_cached(&cluster.dir().join(format!("past/s/{it}")))).count();
+    let is_pruned = || {
+        std::thread::sleep(Duration::from_secs(2));
+        (cached() <= 200).then_some(())
+    };
+    within(Duration::from_secs(30), is_pruned);
+    studio.sh("cat past/s/{1..600} | cmp - <(seq 600)");
 }

@@ -85,6 +85,8 @@ type Result<T> = std::result::Result<T, Errno>;
 
 /// One for its name, and one for its inode.
 pub const TOKENS_PER_FILE: usize = 2;
+/// How many files a mount keeps by default.
+pub const CACHED_FILES: usize = 200_000;
 
 #[derive(Clone)]
 pub struct Config {
@@ -108,7 +110,7 @@ impl Config {
             records_seeds: false,
             endpoint,
             dirty_bytes: 128 << 20,
-            tokens: 400_000,
+            tokens: CACHED_FILES * TOKENS_PER_FILE,
             chunks,
         }
     }

@@ -154,7 +154,9 @@ async fn show_snapshots(
     path: &Path,
     restrictions: Restrictions,
 ) -> Option<SnapshotMount> {
-    let mount = SnapshotMount::new(client.snapshot_reader(), None, path, restrictions).await;
+    let mount =
+        SnapshotMount::new(client.snapshot_reader(), None, path, restrictions, client.files_max())
+            .await;
     mount.inspect_err(|error| tracing::error!(%error, "cannot show the snapshots")).ok()
 }
 

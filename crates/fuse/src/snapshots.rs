@@ -35,12 +35,14 @@ pub struct SnapshotMount {
 }
 
 impl SnapshotMount {
-    /// Shows the snapshot with the number `only`, or else each in a directory of its name.
+    /// Shows the snapshot with the number `only`, or else each in a directory of its name. The kernel
+    /// is asked to cache no more than `files_max` of their files.
     pub async fn new(
         reader: Reader,
         only: Option<u64>,
         path: &Path,
         restrictions: Restrictions,
+        files_max: usize,
     ) -> io::Result<Self> {
         let path = mount::resolve(path)?;
         let connection = Connection::new(mount::mount_snapshots(&path, restrictions)?)?;
@@ -48,7 +50,7 @@ impl SnapshotMount {
         let mount = Self { path, device: connection.device(), ended };
         // Locks on what cannot change are left to each kernel.
         init::answer(&mount.device, POSIX_LOCKS | FLOCK_LOCKS)?;
-        let server = Rc::new(Server::new(reader.clone(), only, connection.device()));
+        let server = Rc::new(Server::new(reader.clone(), only, connection.device(), files_max));
         reader.host().clone().spawn(async move {
             let following = deletions::follow(&reader, &server, connection.device());
             let serving = serve(connection, server.clone()).map(|outcome| drop(end.send(outcome)));

@@ -13,7 +13,10 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::{Frozen, Reader, walk::walk};
+use crate::{
+    Frozen, Reader,
+    walk::{Descent, walk},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Listing {
@@ -34,8 +37,8 @@ struct Diff<'a> {
     links: RefCell<Map<Ino, u32>>,
 }
 
-/// A path, and what it means in each snapshot.
-type Pair = (Vec<u8>, [Option<Entry>; 2]);
+/// A path, and for each snapshot what it means and the way to its directory.
+type Pair = (Vec<u8>, ([Option<Entry>; 2], [Descent; 2]));
 
 impl Reader {
     /// Each path that is in only one of them, or whose inode differs in any way. They are in order, and
@@ -93,7 +96,7 @@ impl Diff<'_> {
     /// Enters an unchanged directory only if `leads_on`. Also says whether it listed every name in `links`.
     async fn compare(&self, leads_on: impl Fn(Ino) -> bool) -> Result<(Vec<Vec<u8>>, bool), Errno> {
         let (paths, met) = (RefCell::new(Vec::new()), RefCell::<Map<Ino, u32>>::default());
-        let visit = async |(path, [old, new]): Pair| {
+        let visit = async |(path, ([old, new], descents)): Pair| {
             let linked = new.filter(|it| self.links.borrow().contains_key(&it.ino));
             if let Some(file) = linked {
                 *met.borrow_mut().entry(file.ino).or_default() += 1;
@@ -109,12 +112,12 @@ impl Diff<'_> {
                 None => self.listing == Listing::Differences,
             };
             match goes_below {
-                true => self.pair_children(&path, [old, new]).await,
+                true => self.pair_children(&path, [old, new], descents).await,
                 false => Ok(Vec::new()),
             }
         };
         let root = Some(Entry { ino: Ino::ROOT, kind: Kind::Dir });
-        walk(vec![(Vec::new(), [root; 2])], visit).await?;
+        walk(vec![(Vec::new(), ([root; 2], Default::default()))], visit).await?;
         Ok((paths.into_inner(), met.into_inner() == *self.links.borrow()))
     }
 
@@ -122,15 +125,16 @@ impl Diff<'_> {
         &self,
         path: &[u8],
         entries: [Option<Entry>; 2],
+        descents: [Descent; 2],
     ) -> Result<Vec<Pair>, Errno> {
-        let mut pairs = BTreeMap::<Vec<u8>, [_; 2]>::new();
+        let mut pairs = BTreeMap::<Vec<u8>, ([_; 2], [_; 2])>::new();
         for (side, (entry, snapshot)) in entries.into_iter().zip(self.snapshots).enumerate() {
             let Some(Entry { ino, kind: Kind::Dir }) = entry else { continue };
-            let dir = Frozen { snapshot, ino };
+            let (dir, descent) = (Frozen { snapshot, ino }, descents[side].enter(ino)?);
             for child in self.reader.children(dir).await? {
                 let slash: &[u8] = if path.is_empty() { b"" } else { b"/" };
-                let pair = pairs.entry([path, slash, &child.name.0].concat()).or_default();
-                pair[side] = Some(child.entry);
+                let (pair, below) = pairs.entry([path, slash, &child.name.0].concat()).or_default();
+                (pair[side], below[side]) = (Some(child.entry), descent);
                 let is_new_name = pair[0] != pair[side] && child.entry.kind != Kind::Dir;
                 if is_new_name
                     && self.listing == Listing::ForMirror

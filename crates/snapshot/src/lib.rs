@@ -22,6 +22,7 @@ use baton_wire::{
 pub use diff::Listing;
 pub use restore::{NotRestored, Restored};
 pub use take::NotTaken;
+pub use walk::HAS_LOOP;
 
 const FETCH_MAP_EVERY: Duration = Duration::from_secs(5);
 

@@ -14,7 +14,10 @@ use baton_wire::{
     restore::{Cloned, Graft, MakeClone, MakeGraft, Source},
 };
 
-use crate::{Frozen, Reader, walk::walk};
+use crate::{
+    Frozen, Reader,
+    walk::{Descent, HAS_LOOP, walk},
+};
 
 const HIDDEN_PREFIX: &str = ".baton-restore-";
 
@@ -36,6 +39,7 @@ fn explain(error: Errno) -> String {
     match error {
         Errno::STALE => "the snapshot was deleted, or a restored file changed, meanwhile".into(),
         Errno::IO => "a shard does not answer; see `baton status`".into(),
+        Errno::LOOP => HAS_LOOP.into(),
         _ => error.to_string(),
     }
 }
@@ -52,6 +56,9 @@ struct Place {
     name: Name,
     dir_mtime: Option<Timestamp>,
 }
+
+/// An inode of the snapshot, where its clone goes, and the way to its directory.
+type Visit = (Attr, Place, Descent);
 
 struct Restore<'a> {
     reader: &'a Reader,
@@ -115,8 +122,8 @@ impl Reader {
 impl Restore<'_> {
     async fn tree(&self, original: Attr, place: Place, hidden: Name) -> Result<(), Errno> {
         let top = self.file(original, &[Place { name: hidden.clone(), ..place }]).await?;
-        let visit = async |(original, place)| self.visit(original, place).await;
-        walk(self.children(original, top).await?, visit).await?;
+        let visit = async |it| self.visit(it).await;
+        walk(self.children(original, top, Descent::default()).await?, visit).await?;
         let link = async |(original, places): (Attr, Vec<_>)| {
             self.file(original, &places).await.map(|_| Vec::new())
         };
@@ -127,10 +134,12 @@ impl Restore<'_> {
     }
 
     /// Gives what is to be restored below it.
-    async fn visit(&self, original: Attr, place: Place) -> Result<Vec<(Attr, Place)>, Errno> {
+    async fn visit(&self, (original, place, descent): Visit) -> Result<Vec<Visit>, Errno> {
         match original.kind {
             Kind::Dir => {
-                return self.children(original, self.file(original, &[place]).await?).await;
+                return self
+                    .children(original, self.file(original, &[place]).await?, descent)
+                    .await;
             }
             _ if original.nlink == 1 => drop(self.file(original, &[place]).await?),
             _ => self
@@ -144,13 +153,20 @@ impl Restore<'_> {
         Ok(Vec::new())
     }
 
-    async fn children(&self, original: Attr, clone: Entry) -> Result<Vec<(Attr, Place)>, Errno> {
+    async fn children(
+        &self,
+        original: Attr,
+        clone: Entry,
+        descent: Descent,
+    ) -> Result<Vec<Visit>, Errno> {
+        let descent = descent.enter(original.ino)?;
         let (dir, mut found) = (self.root.with(original.ino), Vec::new());
         for child in self.reader.children(dir).await? {
             let attr = self.reader.attr_of(dir, &child).await?;
             found.push((
                 attr,
                 Place { dir: clone.ino, name: child.name, dir_mtime: Some(original.mtime) },
+                descent,
             ));
         }
         Ok(found)

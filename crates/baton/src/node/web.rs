@@ -2,6 +2,7 @@
 //!
 //! It asks the roles by messages, as an operator's command would, so it can hold none of them up.
 
+mod coalesced;
 mod http;
 mod metrics;
 mod overview;
@@ -18,7 +19,7 @@ use baton_wire::{
     timing::CUT_OFF,
 };
 
-use self::http::Response;
+use self::{coalesced::Coalesced, http::Response};
 use crate::{admin::Admin, config::Config};
 
 /// A scrape is better off with a gap than with a wait.
@@ -29,13 +30,17 @@ struct Site {
     admin: Admin,
     machine: Machine,
     mounts: bool,
+    status: Coalesced<Result<Rc<Status>, &'static str>>,
+    overview: Coalesced<String>,
 }
 
 /// Does nothing if the configuration gives no address.
 pub fn start(rpc: &Rpc, machine: &Machine, config: &Config) {
     let Some(address) = config.http else { return };
     let admin = Admin::new(rpc.clone(), &config.seeds_for(machine.identity()));
-    let site = Site { admin, machine: machine.clone(), mounts: config.mount.is_some() };
+    let (status, overview) = (Coalesced::new(rpc.host()), Coalesced::new(rpc.host()));
+    let site =
+        Site { admin, machine: machine.clone(), mounts: config.mount.is_some(), status, overview };
     rpc.host().spawn(site.serve(address.0));
 }
 
@@ -68,7 +73,10 @@ impl Site {
                 Err(why) => Response::unavailable(why),
             },
             "/overview.json" => match self.status().await {
-                Ok(status) => Response::ok("application/json", self.overview(&status).await),
+                Ok(status) => Response::ok(
+                    "application/json",
+                    self.overview.get(self.overview(&status)).await,
+                ),
                 Err(why) => Response::unavailable(why),
             },
             _ => Response::not_found(),
@@ -96,13 +104,18 @@ impl Site {
         }
     }
 
-    async fn status(&self) -> Result<Status, &'static str> {
+    async fn status(&self) -> Result<Rc<Status>, &'static str> {
         if !self.stores() {
             return Err("a workstation cannot see the whole cluster; ask a storage node");
         }
+        self.status.get(self.ask_council()).await
+    }
+
+    async fn ask_council(&self) -> Result<Rc<Status>, &'static str> {
         let asking = self.admin.council.call(&GetStatus);
         let status = self.admin.rpc.host().timeout(COUNCIL_PATIENCE, asking).await;
         status
+            .map(Rc::new)
             .map_err(|_| "the council does not answer: most of its nodes are down or out of reach")
     }
 

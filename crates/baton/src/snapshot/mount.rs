@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use baton_client::CACHED_FILES;
 use baton_fuse::SnapshotMount;
 use baton_host::{Either, race};
 use rustix::stdio::{dup2_stderr, dup2_stdout};
@@ -63,7 +64,9 @@ async fn serve(admin: &Admin, args: &Args, is_detached: bool) -> Result<()> {
     crate::places::make_directory(dir)?;
     let mounting = async {
         ensure!(fs::read_dir(dir)?.next().is_none(), "it is not empty");
-        Ok(SnapshotMount::new(reader, Some(number), dir, target.config()?.mount_options).await?)
+        let config = target.config()?;
+        let files_max = config.memory.cached_files.map_or(CACHED_FILES, |it| it.get() as usize);
+        Ok(SnapshotMount::new(reader, Some(number), dir, config.mount_options, files_max).await?)
     };
     let mount = mounting.await.with_context(|| format!("cannot mount at {}", dir.display()))?;
     writeln!(io::stdout(), "Mounted the snapshot {name} at {}.", dir.display())?;

@@ -93,3 +93,23 @@ for _ in range(600): os.mkdir(b"\xff" * 250, 0o755); os.chdir(b"\xff" * 250)')
     "#;
     run(&Cluster::up(), &format!("{TREE}{script}"));
 }
+
+#[test]
+fn busy_files_deep_in_a_tree_do_not_swell_top_or_the_web_page() {
+    let script = r#"
+        python3 -c "import os, time
+top = os.getcwd(); os.chdir('mnt/1/open'); files = [os.open('f', 0)]
+for _ in range(600): os.mkdir('d' * 250, 0o755); os.chdir('d' * 250)
+files += [os.open(str(it), os.O_CREAT) for it in range(4)]
+while True:
+    for file in files: os.utime(file)
+    open(top + '/busy', 'w').close(); time.sleep(0.02)" &
+        is_brief() { "$@" >report && grep -q /open/f report || return; (($(wc -c <report) < 65536)) || exit; }
+        await test -e busy
+        await is_brief users_baton top -n 99
+        await is_brief python3 -c "import http.client
+page = http.client.HTTPConnection('$web'); page.request('GET', '/overview.json')
+print(page.getresponse().read().decode())""#;
+    let cluster = Cluster::up();
+    run(&cluster, &format!("web={}\n{TREE}{script}", cluster.web_address(0)));
+}

@@ -11,6 +11,7 @@ mod mounting;
 mod owners;
 mod permissions;
 mod reloads;
+mod web;
 
 /// What every script here begins with.
 const TOOLS: &str = r#"

@@ -1,13 +1,18 @@
 //! Answers the kernel's requests from snapshots.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_fuse_proto::{
     abi, convert,
     request::{Node, Op, Request},
 };
-use baton_fuse_sys::device::Device;
-use baton_host::Map;
+use baton_fuse_sys::{device::Device, pool::Pool};
+use baton_host::{Map, Time};
 use baton_snapshot::{Frozen, Reader};
 use baton_wire::{
     Errno,
@@ -28,6 +33,9 @@ const TOP_LIFETIME: Duration = Duration::ZERO;
 const DOTS: u64 = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const BLOCK_SIZE: u32 = 4096;
+/// Each takes up to 150 KB.
+const LISTINGS_MAX: usize = 128;
+const PRUNE_EVERY: Duration = Duration::from_millis(50);
 
 type Reply = Result<Vec<u8>, Errno>;
 
@@ -36,8 +44,11 @@ pub struct Server {
     only: Option<u64>,
     device: Arc<Device>,
     nodes: RefCell<Nodes>,
-    /// The last page of each open directory, with the cookie that it was asked for from.
+    /// The last page of some open directories, each with the cookie that it was asked for from.
     listings: RefCell<Map<u64, (u64, Rc<Past>)>>,
+    files_max: usize,
+    pruner: Pool,
+    pruned_at: Cell<Time>,
 }
 
 /// One line of a listing.
@@ -51,11 +62,30 @@ struct Row<'a> {
 }
 
 impl Server {
-    pub fn new(reader: Reader, only: Option<u64>, device: Arc<Device>) -> Self {
-        Self { reader, only, device, nodes: RefCell::default(), listings: RefCell::default() }
+    pub fn new(reader: Reader, only: Option<u64>, device: Arc<Device>, files_max: usize) -> Self {
+        let (nodes, listings, pruned_at) = Default::default();
+        let pruner = Pool::at_most(1, "fuse-prune", device.clone());
+        Self { reader, only, device, nodes, listings, files_max, pruner, pruned_at }
+    }
+
+    /// The kernel would keep every file that it has seen until it ran short of memory, and so would we.
+    /// Dropping an inode waits for its reads, so that is left to another thread.
+    fn prune(&self) {
+        let now = self.reader.host().now();
+        if now < self.pruned_at.get() + PRUNE_EVERY || self.pruner.is_busy() {
+            return;
+        }
+        self.pruned_at.set(now);
+        if self.device.prune(&[])
+            && let surplus = self.nodes.borrow_mut().surplus(self.files_max)
+            && !surplus.is_empty()
+        {
+            drop(self.pruner.run(move |device| device.prune(&surplus)));
+        }
     }
 
     pub fn begin(self: &Rc<Self>, request: Request, op: Op) {
+        self.prune();
         match op {
             Op::Forget(forgotten) => forgotten
                 .iter()
@@ -232,7 +262,11 @@ impl Server {
                 from = from.max(next);
             }
             let fetched = (from, Rc::new(self.reader.ask(dir, Part::Children(from)).await?));
-            self.listings.borrow_mut().insert(io.handle, fetched.clone());
+            let mut listings = self.listings.borrow_mut();
+            if listings.len() >= LISTINGS_MAX {
+                listings.clear();
+            }
+            listings.insert(io.handle, fetched.clone());
             page = Some(fetched);
         }
     }

@@ -153,3 +153,21 @@ fn a_diff_reads_only_the_way_to_a_change_unless_that_file_has_another_name() {
         assert!(reads.get() <= 10, "{reads:?}");
     });
 }
+
+/// Only damage can do that, such as a shard that a recovery took back to before a move.
+#[test]
+fn a_directory_that_contains_itself_ends_a_diff_and_a_restore_with_an_error() {
+    play_once(0, async |stage| {
+        let (before, outer) = (stage.take("before").await, stage.mkdir(ROOT, "outer").await);
+        let dir = stage.mkdir(outer, "inner").await;
+        let to = Some(baton_wire::fs::Entry { ino: outer, kind: Kind::Dir });
+        let fix = baton_wire::recovery::Fix::Bind { dir, name: name("again"), was: None, to };
+        let reader = stage.snapshots().await;
+        reader.map().ask_leader(dir.shard(), &baton_wire::recovery::Mend(fix)).await.unwrap();
+        let looped = stage.take("looped").await;
+        let diff = reader.diff(before, looped, Listing::Differences);
+        assert_eq!(stage.within(5 * SECOND, diff).await, Err(Errno::LOOP));
+        let outcome = stage.within(5 * SECOND, stage.restore(looped, "outer", "copy")).await;
+        assert!(matches!(outcome, Err(NotRestored::Unfinished(Errno::LOOP, _))), "{outcome:?}");
+    });
+}

@@ -1,8 +1,10 @@
 //! Just enough HTTP: one `GET`, `HEAD` or `OPTIONS` on each connection, within fixed bounds.
 
-use std::{borrow::Cow, convert::Infallible, io, net::SocketAddr, rc::Rc, time::Duration};
+use std::{
+    borrow::Cow, cell::Cell, convert::Infallible, io, net::SocketAddr, rc::Rc, time::Duration,
+};
 
-use baton_host::{Gate, Host};
+use baton_host::{Either, Gate, Host, Signal, race};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpListener,
@@ -10,6 +12,8 @@ use tokio::{
 
 const CONNECTIONS_MAX: u64 = 32;
 const CONNECTION_TIME: Duration = Duration::from_secs(10);
+/// A connection that has sent no request for this long gives way to one that waits for its place.
+const IDLE_AFTER: Duration = Duration::from_millis(200);
 const REQUEST_MAX: usize = 16 * 1024;
 const HEADERS_MAX: usize = 64;
 /// Load balancers check with all of these, so each gets the status of a `GET`.
@@ -53,16 +57,25 @@ pub async fn serve(
 ) -> io::Result<Infallible> {
     let listener = TcpListener::bind(address).await?;
     let (gate, answer) = (Gate::new(CONNECTIONS_MAX), Rc::new(answer));
+    let (is_crowded, crowded) = (Rc::new(Cell::new(false)), Signal::default());
     loop {
-        let permit = gate.enter(1).await;
         let Ok((socket, _)) = listener.accept().await else {
             host.sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
+        is_crowded.set(true);
+        crowded.notify();
+        let permit = gate.enter(1).await;
+        is_crowded.set(false);
         let (clock, answer) = (host.clone(), answer.clone());
+        let (is_crowded, crowded) = (is_crowded.clone(), crowded.clone());
         host.spawn(async move {
+            let ousted = async {
+                clock.sleep(IDLE_AFTER).await;
+                crowded.until(|| is_crowded.get()).await;
+            };
             // A client that is slow or has gone is its own problem.
-            let _ = clock.timeout(CONNECTION_TIME, converse(socket, &*answer)).await;
+            let _ = clock.timeout(CONNECTION_TIME, converse(socket, &*answer, ousted)).await;
             drop(permit);
         });
     }
@@ -71,8 +84,12 @@ pub async fn serve(
 async fn converse(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
     answer: &impl AsyncFn(&str) -> Response,
+    ousted: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let request = read_request(&mut socket).await?;
+    let request = match race(read_request(&mut socket), ousted).await {
+        Either::Left(request) => request?,
+        Either::Right(()) => return Err(io::ErrorKind::TimedOut.into()),
+    };
     let Response { status, content_type, body } = match &request {
         Some(Request { method, path }) if METHODS.contains(&method.as_str()) => answer(path).await,
         Some(_) => {
@@ -135,7 +152,7 @@ mod tests {
             let (request, mut reply) = (format!("{method} /health HTTP/1.0\r\n\r\n"), Vec::new());
             let socket = tokio::io::join(request.as_bytes(), &mut reply);
             let answer = async |_: &str| Response::unavailable("sick");
-            converse(socket, &answer).now_or_never().unwrap().unwrap();
+            converse(socket, &answer, std::future::pending()).now_or_never().unwrap().unwrap();
             String::from_utf8(reply).unwrap()
         };
         assert!(ask("GET").starts_with("HTTP/1.1 503 "));
