@@ -23,7 +23,7 @@ A failed read of `/proc` cleared a thread, too.
 4. A failed look clears nobody, unless the thread has ended or is hidden.
 5. Tails that were dropped before the eBPF program was attached, or that found its queue full, have no known address. One census now sees their readers out at that moment, in the background, and not at some later rise.
 
-The log names a thread that has been awaited for 4 s. The census before an overshooting write decides no answer, and now gives up after 1 s.
+A thread that has been awaited for 4 s [is named](bug-waits-were-invisible.md). The census before an overshooting write decides no answer, and now gives up after 1 s.
 
 | Option | Why not |
 |---|---|
@@ -38,7 +38,6 @@ The log names a thread that has been awaited for 4 s. The census before an overs
 
 - Growth still waits without limit for a true reader of that file that gets no CPU between two instructions (Zeros+b).
 - A stranger that gets no CPU inside `filemap_get_pages` at the very moment of step 5 holds up the files that were then being read, until it has run. On a trial node with no eBPF that holds for every rise.
-- The wait does not show in `baton status` or `baton explain`.
 - By reading: a sleeper is cleared too soon if the `READ` that it waits for has not reached the kernel's queue, because the kernel has too many in flight or its sender is starved. That also takes a truncation.
 
 **Cost.** Nothing unless a census is taken. Then it is about 65 runs of a small program for each thread that is not idle, instead of four reads of `/proc`, and one more request. Each daemon takes one census after its first cached read.

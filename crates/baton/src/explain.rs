@@ -17,6 +17,7 @@ use crate::{
     admin::{Admin, Target},
     enquiry::{self, Enquiry},
     viewer::Viewer,
+    waits::{self, Waits},
 };
 
 #[derive(clap::Args)]
@@ -55,7 +56,7 @@ impl Subject {
 impl Enquiry for Subject {
     const NAME: &str = "explain";
     /// A file that is hidden gives the same as one that does not exist.
-    type Answer = Option<(ClusterMap, Explanation)>;
+    type Answer = Option<(ClusterMap, Explanation, Waits)>;
 
     async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Self::Answer> {
         let (ino, map) = (self.ino, admin.map().await?);
@@ -64,8 +65,11 @@ impl Enquiry for Subject {
             return Ok(None);
         }
         let found = admin.ask_shard(&map, ino.shard(), &Explain { ino }).await?;
+        let mounts = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
+        let waits = Waits::gather(admin, map.level, mounts.map(|(node, _)| *node), Some(ino)).await;
         let ClusterMap { nodes, shards, trios, .. } = map;
-        Ok(found.map(|it| (ClusterMap { nodes, shards, trios, ..ClusterMap::default() }, it)))
+        Ok(found
+            .map(|it| (ClusterMap { nodes, shards, trios, ..ClusterMap::default() }, it, waits)))
     }
 }
 
@@ -81,19 +85,22 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let typed = real.iter().filter_map(|part| Name::new(part.as_bytes()).ok()).collect();
     let dir = real.parent().and_then(|it| rustix::fs::stat(it).ok()).map(|it| Ino(it.st_ino));
     let answer = enquiry::ask(&args.target, &Subject { ino: Ino(stat.st_ino), typed, dir })?;
-    let (map, found) = answer
+    let (map, found, waits) = answer
         .with_context(|| format!("this cluster does not have {path}, or it is hidden from you"))?;
     match args.json {
-        true => println!("{:#}", to_json(&map, &found)),
-        false => print(&map, &found),
+        true => println!("{:#}", to_json(&map, &found, &waits)),
+        false => print(&map, &found, &waits),
     }
     Ok(ExitCode::SUCCESS)
 }
 
 /// The first thing that would keep a program waiting.
-fn verdict(map: &ClusterMap, found: &Explanation) -> String {
+fn verdict(map: &ClusterMap, found: &Explanation, waits: &Waits) -> String {
     let nodes = |sessions: &[SessionId]| list(sessions.iter().map(|s| label(map, s.node)));
-    if let (Some(writer), Some(waited)) = (found.writer, found.writer_awaited) {
+    let own_wait = waits.long.iter().find(|(_, wait)| wait.ino.is_some());
+    if let Some(wait) = own_wait.filter(|(_, wait)| wait.cause.culprit().is_some()) {
+        waits::describe(wait)
+    } else if let (Some(writer), Some(waited)) = (found.writer, found.writer_awaited) {
         format!(
             "Others have waited {waited:.1?} for node {} to save its writes. If it has died they \
              go on when its lease ends; `baton evict {}` ends it now.",
@@ -113,6 +120,8 @@ fn verdict(map: &ClusterMap, found: &Explanation) -> String {
         format!("A change is waiting for node {} to drop its cache.", nodes(&found.recalled))
     } else if found.in_transaction {
         "A rename, link or removal that involves another shard is under way.".into()
+    } else if let Some(wait) = own_wait {
+        waits::describe(wait)
     } else if found.contended {
         "It changes too often to be cached, so every use costs a trip to its leader.".into()
     } else {
@@ -120,9 +129,9 @@ fn verdict(map: &ClusterMap, found: &Explanation) -> String {
     }
 }
 
-fn print(map: &ClusterMap, found: &Explanation) {
+fn print(map: &ClusterMap, found: &Explanation, waits: &Waits) {
     let (attr, shard) = (found.attr, found.attr.ino.shard());
-    println!("{}\n", verdict(map, found));
+    println!("{}\n", verdict(map, found, waits));
     println!("inode    {}: {:?}, {}", attr.ino, attr.kind, HumanBytes(attr.size));
     if let Some(info) = map.shards.get(&shard) {
         let members = list(info.seats.members.iter().map(|seat| label(map, seat.node)));
@@ -147,9 +156,13 @@ fn print(map: &ClusterMap, found: &Explanation) {
     for (session, lock, waited) in &found.waiters {
         println!("waiting  {}, for {waited:.0?}", describe(map, *session, lock));
     }
+    waits.long.iter().for_each(|wait| println!("slow     {}", waits::describe(wait)));
+    if !waits.unanswered.is_empty() {
+        println!("unknown  no answer from the mount of node {}", list(&waits.unanswered));
+    }
 }
 
-fn to_json(map: &ClusterMap, found: &Explanation) -> Value {
+fn to_json(map: &ClusterMap, found: &Explanation, waits: &Waits) -> Value {
     let nodes = |sessions: &[SessionId]| sessions.iter().map(|s| s.node).collect::<Vec<_>>();
     let locks =
         found.locks.iter().map(|(session, lock)| json!({"node": session.node, "lock": lock}));
@@ -159,9 +172,13 @@ fn to_json(map: &ClusterMap, found: &Explanation) -> Value {
     let data = found.trios.iter().map(|(trio, bytes)| {
         json!({"trio": trio, "bytes": bytes, "copies": map.trios.get(trio).map(|t| &t.members)})
     });
+    let long_waits = waits.long.iter().map(|it @ (node, wait)| {
+        let (thread, seconds) = (wait.cause.culprit(), wait.lasted.as_secs());
+        json!({"node": node, "thread": thread, "seconds": seconds, "text": waits::describe(it)})
+    });
     let shard = found.attr.ino.shard();
     json!({
-        "verdict": verdict(map, found),
+        "verdict": verdict(map, found, waits),
         "inode": found.attr.ino,
         "size": found.attr.size,
         "shard": shard,
@@ -178,6 +195,8 @@ fn to_json(map: &ClusterMap, found: &Explanation) -> Value {
         "in_transaction": found.in_transaction,
         "locks": locks.collect::<Vec<_>>(),
         "waiters": waiters.collect::<Vec<_>>(),
+        "long_waits": long_waits.collect::<Vec<_>>(),
+        "unanswered": waits.unanswered,
     })
 }
 

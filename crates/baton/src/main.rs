@@ -27,6 +27,7 @@ mod tree;
 mod typed;
 mod upgrade;
 mod viewer;
+mod waits;
 
 use std::process::ExitCode;
 

@@ -11,6 +11,7 @@ use baton_wire::{
     council::Unverified,
     map::{DiskState, Standing, VOTERS},
 };
+use futures::future::join;
 use indicatif::{HumanBytes, HumanDuration};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -20,12 +21,14 @@ use crate::{
     enquiry::{self, Enquiry},
     upgrade::Stage,
     viewer::Viewer,
+    waits::{self, Waits},
 };
 
 /// In a larger cluster, only the nodes that need attention are listed unless all are asked for.
 const NODES_LISTED: usize = 24;
 /// How many nodes one sentence names.
 const NODES_NAMED: usize = 8;
+const WAITS_LISTED: usize = 4;
 /// Nodes that have just started, or have a new council leader to tell, get this long to vouch.
 const VOUCH_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
@@ -60,10 +63,17 @@ impl Enquiry for Survey {
 
     async fn answer(&self, admin: &Admin, _: &Viewer) -> Result<Self::Answer> {
         Ok(match survey(admin).await {
-            Ok(status) => Ok((witnesses::advice(admin, &status).await, status)),
+            Ok(status) => Ok((advice_on_mounts(admin, &status).await, status)),
             Err(_) => Err(no_quorum::diagnose(admin).await),
         })
     }
+}
+
+async fn advice_on_mounts(admin: &Admin, status: &Status) -> Vec<String> {
+    let mounted = status.nodes.iter().filter(|it| it.session.is_some() && !it.info.silent);
+    let waits = Waits::gather(admin, status.level, mounted.clone().map(|it| it.node), None);
+    let (waits, of_witnesses) = join(waits, witnesses::advice(admin, mounted)).await;
+    waits.long.iter().take(WAITS_LISTED).map(waits::describe).chain(of_witnesses).collect()
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {

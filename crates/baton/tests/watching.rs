@@ -11,7 +11,11 @@ use std::{
     time::Duration,
 };
 
-use common::{BATON, Cluster, within};
+use common::{
+    BATON, Cluster,
+    starved::{Starved, restart_with_mock_proc},
+    within,
+};
 use serde_json::{Value, json};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -81,4 +85,31 @@ fn a_workstations_metrics_have_its_mounts_counters() {
     let has_counters =
         || common::http_get(&cluster.web_address(5), "/metrics").contains(common::SHARD_REQUESTS);
     within(PATIENCE, || has_counters().then_some(()));
+}
+
+/// Waits until `status`, `explain` of this path and the node's log all tell of a wait with these words.
+fn await_report(cluster: &Cluster, node: usize, path: &str, words: &str) {
+    let tells = |text: String, subject: &str| {
+        let opening = format!("{subject} has waited");
+        text.lines().any(|line| line.contains(&opening) && line.contains(words)).then_some(())
+    };
+    for command in ["status", &format!("explain {path}")] {
+        let report = || cluster.sh(&format!("baton {command} || true"));
+        within(PATIENCE, || tells(report(), &format!("Node {node}")));
+    }
+    within(PATIENCE, || tells(cluster.log(node), "the mount"));
+}
+
+#[test]
+fn status_explain_and_the_log_name_a_starved_thread_while_its_mount_waits_for_it() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 0);
+    cluster.sh("touch mnt/1/old");
+    let starved = Starved::this_thread(&cluster);
+    fs::remove_file(cluster.mount(0).join("old")).unwrap();
+    let culprit = rustix::thread::gettid().as_raw_nonzero();
+    await_report(&cluster, 0, "mnt/2", &format!("for thread {culprit} "));
+    drop(starved);
+    let has_ended = || !cluster.sh("baton status || true").contains("has waited");
+    within(PATIENCE, || has_ended().then_some(()));
 }

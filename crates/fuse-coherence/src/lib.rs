@@ -20,6 +20,7 @@ mod recall;
 pub mod shared;
 mod size;
 mod ttl;
+mod waits;
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
@@ -52,6 +53,7 @@ pub use size::overshoots::{IN_THE_WAY, Shield};
 pub use size::probe::{DOOR, Door, Errand};
 pub use ttl::Lifetimes;
 pub use ttl::renewer::{FINISHED, UNFINISHED};
+pub use waits::Waits;
 
 use crate::shared::watch::Watch;
 
@@ -71,6 +73,7 @@ pub struct Caches {
     pub device: Arc<Device>,
     pub features: Features,
     pub door: Door,
+    pub waits: Waits,
     pub renewer: ttl::renewer::Renewer,
     mountpoint: PathBuf,
     guard: Guard,
@@ -140,6 +143,7 @@ impl Caches {
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::new(&host, mountpoint, device.clone()),
+            waits: Waits::new(&host),
             renewer: ttl::renewer::Renewer::start()?,
             mountpoint: mountpoint.to_owned(),
             guard: Guard::new()?,
@@ -203,6 +207,7 @@ impl Caches {
     }
 
     pub fn tidy(self: &Rc<Self>) {
+        self.waits.log();
         self.look_at_quiet_callers();
         self.forget_unused_tails();
         self.suspends.stretch();

@@ -22,7 +22,7 @@ use baton_fuse_sys::{
     stack::{self, Changer},
 };
 use baton_host::{Either, Permit, race};
-use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
+use baton_wire::{Errno, Ino, activity::Cause, fs::Attr, timing::PATIENCE};
 use bytes::Bytes;
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
@@ -288,6 +288,7 @@ impl Caches {
         if self.with_inode(ino, |inode| inode.followed.replace(late) != Some(late)) == Some(true) {
             self.host.spawn(self.clone().follow(ino, late));
         }
+        let _waiting = self.waits.begin(Cause::Changer(late.thread()), Some(ino));
         let (began, mut first_seen) = (self.host.now(), None);
         let mut busy_at = began;
         while is_late() {

@@ -11,6 +11,7 @@ use baton_fuse_coherence::Caches;
 use baton_host::Time;
 use baton_wire::{
     Errno, Ino, ShardId,
+    activity::Cause,
     fs::Attr,
     token::{Lasting, Token},
 };
@@ -42,6 +43,16 @@ impl Link {
 
     fn caches(&self) -> Option<Rc<Caches>> {
         self.caches.get()?.upgrade()
+    }
+
+    /// Work on a file that another node may be waiting for.
+    fn awaited<T: 'static>(
+        &self,
+        ino: Ino,
+        work: impl Future<Output = T> + 'static,
+    ) -> LocalBoxFuture<'static, T> {
+        let waiting = self.caches().map(|caches| caches.waits.begin(Cause::Kernel, Some(ino)));
+        Box::pin(work.inspect(|_| drop(waiting)))
     }
 }
 
@@ -93,21 +104,21 @@ impl Kernel for Link {
 
     fn refresh(&self, ino: Ino) -> LocalBoxFuture<'static, Result<(), Errno>> {
         match self.filesystem.get().and_then(Weak::upgrade) {
-            Some(filesystem) => Box::pin(async move { filesystem.refresh(ino).await }),
+            Some(filesystem) => self.awaited(ino, async move { filesystem.refresh(ino).await }),
             None => Box::pin(async { Ok(()) }),
         }
     }
 
     fn raise_size(&self, attr: Attr) -> LocalBoxFuture<'static, bool> {
         match self.filesystem.get().and_then(Weak::upgrade) {
-            Some(filesystem) => Box::pin(filesystem.raise_for_writers(attr)),
+            Some(filesystem) => self.awaited(attr.ino, filesystem.raise_for_writers(attr)),
             None => Box::pin(async { false }),
         }
     }
 
     fn purge(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
         let (caches, filesystem) = (self.caches(), self.filesystem.get().and_then(Weak::upgrade));
-        Box::pin(async move {
+        self.awaited(ino, async move {
             if let Some(caches) = caches {
                 caches.purge_unowned(ino).await;
             }
@@ -126,14 +137,16 @@ impl Kernel for Link {
 
     fn yield_pages(&self, ino: Ino, bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {
         match self.caches() {
-            Some(caches) => Box::pin(caches.yield_pages(ino, bytes)),
+            Some(caches) => self.awaited(ino, caches.yield_pages(ino, bytes)),
             None => Box::pin(async {}),
         }
     }
 
     fn write_back(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
         match self.filesystem.get().and_then(Weak::upgrade) {
-            Some(filesystem) => Box::pin(async move { filesystem.fetch_stores(ino).await }),
+            Some(filesystem) => {
+                self.awaited(ino, async move { filesystem.fetch_stores(ino).await })
+            }
             None => Box::pin(async {}),
         }
     }
@@ -144,7 +157,7 @@ impl Kernel for Link {
 
     fn push(&self, ino: Ino, what: Lasting) -> LocalBoxFuture<'static, ()> {
         let filesystem = self.filesystem.get().and_then(Weak::upgrade);
-        Box::pin(async move {
+        self.awaited(ino, async move {
             match (filesystem, what) {
                 (Some(filesystem), Lasting::Place) => filesystem.push_place(ino).await,
                 (Some(filesystem), Lasting::Owner) => filesystem.push_owner(ino).await,

@@ -51,7 +51,10 @@ use baton_fuse_coherence::{Caches, DOOR, OpenFile, TIDY_EVERY};
 use baton_fuse_proto::request::{Node, Op, Request, UNKNOWN_THREAD};
 use baton_fuse_sys::pool::Pool;
 use baton_host::{Host, Map, Set, Task};
-use baton_wire::{Errno, Ino, activity::Activity};
+use baton_wire::{
+    Errno, Ino,
+    activity::{Activity, Cause},
+};
 pub use gate::Gatekeeper;
 pub use holders::Holders;
 pub use listing::Listings;
@@ -127,7 +130,7 @@ impl Filesystem {
         debts: Debts,
     ) -> Rc<Self> {
         let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
-        let activity = meter::publish(&client);
+        let activity = meter::publish(&client, caches.waits.clone());
         let copiers = Pool::for_short_jobs(COPIERS_MAX, "fuse-copy", caches.device.clone());
         let lookers = Pool::new("fuse-look", caches.device.clone());
         Rc::new(Self {
@@ -258,6 +261,8 @@ impl Filesystem {
         let is_ours = self.is_ours(&request);
         let (work, began) = (meter::work(&op).filter(|_| !is_ours), self.host().now());
         request.ino = self.caches.ino_of(request.node);
+        let _waiting =
+            work.map(|_| self.caches.waits.begin(Cause::Answer(request.pid), Some(request.ino)));
         // These may be sent in the background, and so say nothing about their thread.
         if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. } | Op::ReleaseDir { .. }) {
             self.caches.heard_from(&request);

@@ -1,10 +1,10 @@
-//! What a mount has been doing, for metrics and the web page.
+//! What a mount has been doing, for metrics and the web page, and what it is waiting for.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::call;
+use crate::{Ino, Level, call};
 
 /// The time that the first bucket goes up to. Each later one goes twice as far, and the last has
 /// no end.
@@ -83,5 +83,79 @@ impl Times {
         let bucket = steps.checked_ilog2().map_or(0, |log| log as usize + 1);
         self.counts[bucket.min(BUCKETS - 1)] += 1;
         self.total += time;
+    }
+}
+
+/// Asks for the waits that have lasted [`LONG_WAIT`], in the order of [`Wait::rank`]. With an inode, those
+/// that are known to concern another are left out. Only an operator's command is told of any.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetWaits {
+    pub ino: Option<Ino>,
+}
+call!(713, Mount, GetWaits => Vec<Wait>);
+
+impl GetWaits {
+    pub const LEVEL: Level = Level(8);
+    pub const LISTED_MAX: usize = 16;
+}
+
+pub const LONG_WAIT: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub cause: Cause,
+    /// `None` if it may hold up any file.
+    pub ino: Option<Ino>,
+    pub lasted: Duration,
+}
+
+/// What a mount waits for. Earlier ones can be behind later ones. The numbers are threads of its machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    /// The thread may have the file's old last page.
+    Reader(u32),
+    /// The thread's change to the file has been answered, and it has yet to tell the kernel.
+    Changer(u32),
+    /// The thread has yet to act on some other reply.
+    Caller(u32),
+    /// The kernel has yet to show another node's change, or to give up its pages.
+    Kernel,
+    /// The mount has yet to answer the thread's call.
+    Answer(u32),
+}
+
+impl Cause {
+    /// The thread that is to blame.
+    pub fn culprit(self) -> Option<u32> {
+        match self {
+            Self::Reader(thread) | Self::Changer(thread) | Self::Caller(thread) => Some(thread),
+            Self::Kernel | Self::Answer(_) => None,
+        }
+    }
+}
+
+impl Wait {
+    /// Causes come before their effects, and then the longest first.
+    pub fn rank(&self) -> impl Ord + use<> {
+        let is_effect = matches!(self.cause, Cause::Answer(_));
+        (self.cause.culprit().is_none(), is_effect, std::cmp::Reverse(self.lasted))
+    }
+}
+
+/// A sentence, but for its subject.
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "has waited {} s ", self.lasted.as_secs())?;
+        match self.cause {
+            Cause::Reader(it) => {
+                write!(f, "for thread {it} to finish a read, before a file can grow")
+            }
+            Cause::Changer(it) => write!(f, "for thread {it} to finish changing a file"),
+            Cause::Caller(it) => {
+                write!(f, "for thread {it} to go on with a call that has been answered")
+            }
+            Cause::Kernel => write!(f, "for its kernel to make way for another node's change"),
+            Cause::Answer(it) => write!(f, "to answer a call by thread {it}"),
+        }
     }
 }

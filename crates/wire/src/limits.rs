@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Call, Cast, Errno, Level,
-    activity::GetActivity,
+    activity::{GetActivity, GetWaits},
     admin::{GetAwaited, GetMap, GetStatus},
     audit::{Explain, GetBusy, Locate, SumDirectory, SumFiles},
     council::{DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow, WatchMap},
@@ -53,6 +53,7 @@ pub const ONLOOKERS_METHODS: &[u16] = &[
     WatchMap::METHOD,
     Attest::METHOD,
     GetActivity::METHOD,
+    GetWaits::METHOD,
     GetBusy::METHOD,
     Locate::METHOD,
     Explain::METHOD,

@@ -13,7 +13,8 @@ use baton_wire::{
 #[test]
 fn fuzz_messages() {
     fuzz(&[zeros()], 5_000, |bytes| {
-        calls!(bytes => activity::GetActivity, admin::GetStatus, admin::GetMap, admin::SetStanding,
+        calls!(bytes => activity::GetActivity, activity::GetWaits,
+            admin::GetStatus, admin::GetMap, admin::SetStanding,
             admin::Evict, admin::Invite, admin::InviteLimited, admin::SetRebuildCap, admin::WriteOff);
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
         calls!(bytes => transient::Admit);

@@ -10,6 +10,7 @@ use baton_wire::{
 fn golden_public_messages() {
     let calls = calls![
         activity::GetActivity,
+        activity::GetWaits,
         admin::GetStatus,
         admin::GetMap,
         admin::FinishUpgrade,

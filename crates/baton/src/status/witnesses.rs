@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_wire::{
-    activity::GetActivity,
-    admin::{NodeStatus, Status},
-};
+use baton_wire::{activity::GetActivity, admin::NodeStatus};
 use futures::future::join_all;
 
 use super::name_nodes;
@@ -15,8 +12,7 @@ use crate::admin::Admin;
 const PATIENCE: Duration = Duration::from_millis(500);
 
 /// A line for each cause.
-pub async fn advice(admin: &Admin, status: &Status) -> Vec<String> {
-    let mounted = status.nodes.iter().filter(|it| it.session.is_some() && !it.info.silent);
+pub async fn advice(admin: &Admin, mounted: impl Iterator<Item = &NodeStatus>) -> Vec<String> {
     let answers = join_all(mounted.map(async |row| {
         let activity = admin.rpc.call(row.node, &GetActivity, PATIENCE).await.ok()??;
         Some((activity.why_no_witness?, row))

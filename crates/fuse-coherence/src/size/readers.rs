@@ -17,13 +17,12 @@ use baton_fuse_sys::{
     tails::{self, StackSearch, Tail, Tails},
 };
 use baton_host::{Map, race};
-use baton_wire::{Errno, Ino};
+use baton_wire::{Errno, Ino, activity::Cause};
 use futures::future::join_all;
 
 use crate::{Caches, Tick};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-const WARN_AFTER: Duration = Duration::from_secs(4);
 const DRAIN_PATIENCE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -237,7 +236,7 @@ impl Caches {
         let &Inquiry { ino, sleepers, .. } = inquiry;
         let has_failed = &Cell::new(false);
         let follow = async |mut suspect: Suspect| {
-            let mut overdue = Some(self.host.now() + WARN_AFTER);
+            let _waiting = self.waits.begin(Cause::Reader(suspect.thread), Some(ino));
             while !has_failed.get() {
                 // If that read is answered during the look, its sleeper is awake with the tail.
                 let was_read_beyond = self.is_read_beyond(ino, sleepers);
@@ -250,9 +249,6 @@ impl Caches {
                     Sight::Asleep | Sight::Awake | Sight::Unknown => {
                         self.host.sleep(LOOK_EVERY).await
                     }
-                }
-                if overdue.take_if(|time| *time < self.host.now()).is_some() {
-                    tracing::warn!(%ino, suspect.thread, "the file cannot grow until that thread has gone on with its read");
                 }
             }
         };

@@ -17,6 +17,7 @@ use baton_fuse_sys::{
 use baton_host::{Map, Set, Time};
 use baton_wire::{
     Ino,
+    activity::Cause,
     fs::Name,
     timing::{PUSH_LIMIT, WINDOW},
 };
@@ -274,6 +275,7 @@ impl Caches {
     /// Ends once these replies have landed.
     pub(crate) async fn landed(&self, mut tickets: Vec<Ticket>) {
         let (mut pause, began) = (LOOK_FIRST, self.host.now());
+        let mut waiting = Map::default();
         loop {
             let look = async |ticket| self.is_in_hand(ticket).await.then_some(ticket);
             tickets = join_all(tickets.into_iter().map(look)).await.into_iter().flatten().collect();
@@ -283,6 +285,11 @@ impl Caches {
             if self.host.now() - began >= NUDGE_AFTER {
                 nudge(tickets.iter().map(|it| it.0).collect()).await;
             }
+            let keep = |&Ticket(thread, _)| {
+                let begin = || self.waits.begin(Cause::Caller(thread), None);
+                (thread, waiting.remove(&thread).unwrap_or_else(begin))
+            };
+            waiting = tickets.iter().map(keep).collect();
             self.host.sleep(pause).await;
             pause = LOOK_EVERY.min(pause * 2);
         }

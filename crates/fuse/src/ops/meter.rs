@@ -3,20 +3,24 @@
 use std::{cell::RefCell, rc::Rc};
 
 use baton_client::Client;
+use baton_fuse_coherence::Waits;
 use baton_fuse_proto::request::Op;
 use baton_wire::{
     Role,
-    activity::{Activity, GetActivity, Work},
+    activity::{Activity, GetActivity, GetWaits, Work},
 };
 
-/// Starts answering questions about the totals, which the caller keeps up.
-pub(super) fn publish(client: &Client) -> Rc<RefCell<Activity>> {
+/// Starts answering questions about the waits, and about the totals, which the caller keeps up.
+pub(super) fn publish(client: &Client, waits: Waits) -> Rc<RefCell<Activity>> {
     let activity = Rc::<RefCell<Activity>>::default();
     let (totals, mount) = (activity.clone(), client.clone());
     client.rpc().serve(move |from, GetActivity| {
         let (is_renewing, traffic) = (mount.is_renewing(), mount.shard_traffic());
         let now = Activity { is_renewing, traffic, ..totals.borrow().clone() };
         std::future::ready((from.role == Role::Admin).then_some(now))
+    });
+    client.rpc().serve(move |from, ask: GetWaits| {
+        std::future::ready(if from.role == Role::Admin { waits.list(ask) } else { Vec::new() })
     });
     activity
 }
