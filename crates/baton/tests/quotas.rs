@@ -85,3 +85,21 @@ fn baton_du_adds_up_a_tree_by_directory_and_by_owner() {
     assert_eq!([&report["directories"], &report["owners"]], [&directories, &owners]);
     sh(&cluster, "baton du mnt/1 --depth 3 | grep -E '2.86 MiB +1  mnt/1/show/a/deep'");
 }
+
+#[test]
+fn temporary_files_and_fallocate_get_no_more_than_the_room_that_is_left() {
+    sh(
+        &Cluster::up(),
+        r#"mkdir mnt/0/show; baton quota set show --bytes 7M
+        refused 'quota exceeded' fallocate -l 8M mnt/1/show/image
+        fallocate -l 7M mnt/1/show/image
+        temporaries() { python3 -c "import os, tempfile
+held = []
+for _ in range(6):
+    held.append(tempfile.TemporaryFile(dir='mnt/1/show'))
+    held[-1].write(bytes(2 << 20)); held[-1].flush(); os.fsync(held[-1])
+    if len(held) == $1: held.pop(0).close()"; }
+        refused 'quota exceeded' temporaries 4
+        temporaries 3"#,
+    );
+}

@@ -12,7 +12,7 @@ use baton_wire::{
     fs::{Attr, Strip},
     shard::{Answer, Detail, Query},
     timing::KEEP_ALIVE_EVERY,
-    token::{Census, Token, WriteToken},
+    token::{Census, StillOpen, Token, WriteToken},
 };
 
 use serde::{Deserialize, Serialize};
@@ -513,6 +513,13 @@ impl Client {
         let tokens: Vec<_> = closed.into_iter().map(Token::Inode).collect();
         self.0.cache.borrow_mut().shard(census.shard).void(&tokens);
         self.session_is(census.session).then_some(open)
+    }
+
+    pub(crate) async fn on_still_open(self, StillOpen { mut inos }: StillOpen) -> Vec<Ino> {
+        // A `close` returns before the kernel tells of it.
+        self.0.kernel.caught_up().await;
+        inos.retain(|ino| self.file_if_open(*ino).is_some_and(|file| file.handles.get() > 0));
+        inos
     }
 
     /// Keeps files that are in use readable however long ago they were unlinked.

@@ -8,7 +8,7 @@ use baton_wire::{
     timing::HOLD,
     token::{
         Census, InUse, Progress, Purge, Push, Recall, RecallWrite, Refresh, SaveStores, Stamp,
-        Token, YieldPages,
+        StillOpen, Token, YieldPages,
     },
 };
 
@@ -36,6 +36,8 @@ impl Client {
         let client = self.clone();
         self.0.rpc.serve(move |_, census| client.clone().on_census(census));
         let client = self.clone();
+        self.0.rpc.serve(move |_, request| client.clone().on_still_open(request));
+        let client = self.clone();
         self.0.rpc.serve(move |_, request| client.clone().on_await_releases(request));
         let client = self.clone();
         self.0.rpc.serve(move |_, refresh| client.clone().on_refresh(refresh));
@@ -56,6 +58,7 @@ impl Client {
             Refresh::METHOD,
             Purge::METHOD,
             Census::METHOD,
+            StillOpen::METHOD,
             Push::METHOD,
             YieldPages::METHOD,
             SaveStores::METHOD,

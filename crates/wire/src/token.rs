@@ -228,6 +228,14 @@ pub struct Census {
 }
 call!(302, Mount, Census => Option<Vec<Ino>>);
 
+/// Asks which of these files the mount has a handle on. Unlike a [`Census`] it waits for no change, so a
+/// change may wait for it. It is sent from level 8.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StillOpen {
+    pub inos: Vec<Ino>,
+}
+call!(330, Mount, StillOpen => Vec<Ino>);
+
 /// One mount asks another to answer once it has dropped the locks of every handle on this file
 /// whose last `close` has returned. The kernel tells a mount of those only afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,6 +41,7 @@ fn fuzz_messages() {
             store::TraceLoan, store::HandOver, store::Attest,
             store::IsGone, store::Ping, store::TracePut, store::ListChunks, store::VerifyChunks);
         calls!(bytes => token::Recall, token::RecallWrite, token::Refresh, token::Census,
+            token::StillOpen,
             token::AwaitReleases, token::Push, token::YieldPages, token::SaveStores, token::Purge, token::InUse);
     });
 }

@@ -94,6 +94,7 @@ fn golden_public_messages() {
         token::Purge,
         token::InUse,
         token::Census,
+        token::StillOpen,
         token::AwaitReleases
     ];
     let casts = types![

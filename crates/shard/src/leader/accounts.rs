@@ -19,7 +19,7 @@ use baton_wire::{
     shard::Refusal,
 };
 
-use super::{Leader, waits::Flights};
+use super::{Leader, held_orphans::HeldOrphans, waits::Flights};
 use crate::state::{inode::Inode, links::Link, records::Space};
 
 /// How much longer a shard waits with its next report if its own counts stand still.
@@ -40,11 +40,12 @@ pub struct Quotas {
     /// Notified when that is set.
     pub recharged: Signal,
     /// The latest that the council has told of.
-    poll: Cell<Poll>,
+    pub poll: Cell<Poll>,
     answered: Cell<Poll>,
     pub under_way: RefCell<UnderWay>,
     /// Those that the council has ruled on, each with the latest of its terms that was known then.
     pub granted: RefCell<BTreeMap<Ticket, u64>>,
+    pub held_orphans: RefCell<HeldOrphans>,
     pub transfers: Flights<(Ino, Link), Option<ProjectId>>,
 }
 
@@ -111,7 +112,7 @@ impl Leader {
     /// Waits until the counts have every change that has been answered. A transaction's answer does not
     /// wait for its participants.
     async fn answer_poll(&self) {
-        let poll = self.quotas.poll.get();
+        let poll = self.quotas.held_orphans.borrow().answerable(self.quotas.poll.get());
         // A new leader of the council knows nothing of the room that the last one gave.
         let holds_old_room = self.quotas.granted.borrow().values().any(|term| *term < poll.term);
         if poll <= self.quotas.answered.get() || holds_old_room || self.confirm().await.is_err() {
@@ -152,7 +153,8 @@ impl Leader {
             (self.map.get(), self.quotas.others.borrow(), self.quotas.inner.borrow());
         let add = |sum, project: &ProjectId| {
             let elsewhere = others.used.get(project).copied().unwrap_or_default();
-            sum + elsewhere + self.records().used_by(*project)
+            let held = self.quotas.held_orphans.borrow().used_by(*project);
+            sum + elsewhere + held + self.records().used_by(*project)
         };
         let with_total = |project| {
             let parts = inner.get(&project).into_iter().flatten().chain([&project]);
@@ -227,7 +229,7 @@ impl Leader {
             let top = records.inode(top).filter(|it| it.attr.kind == Kind::Dir)?;
             (top.attr.nlink > 0).then_some((project, top.project))
         };
-        Accounts {
+        let mut accounts = Accounts {
             used: records
                 .counts()
                 .split_off(&ProjectId(1))
@@ -236,7 +238,10 @@ impl Leader {
                 .collect(),
             outer: records.tops().projects.into_iter().filter_map(outer).collect(),
             is_counting: self.has_recounts() || self.unlogged_tops().is_some(),
-        }
+        };
+        let held = self.quotas.held_orphans.borrow();
+        held.projects().for_each(|it| add_to(&mut accounts.used, it, held.used_by(it)));
+        accounts
     }
 
     fn report_gap(&self) -> Duration {

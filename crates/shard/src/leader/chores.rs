@@ -62,6 +62,7 @@ impl Leader {
         self.spawn(self.clone().finish_cuts());
         self.spawn(self.clone().reap_orphans());
         self.spawn(self.clone().discard_unused_orphans());
+        self.spawn(self.clone().follow_held_orphans());
         self.spawn(self.clone().chase_intents());
         self.spawn(self.clone().prune_snapshots());
         self.spawn(self.clone().report_pinned());

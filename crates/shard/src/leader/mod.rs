@@ -10,6 +10,7 @@ mod coordinator;
 mod exhaustion;
 mod facts;
 mod heat;
+mod held_orphans;
 mod lock_queues;
 mod mending;
 mod opens;

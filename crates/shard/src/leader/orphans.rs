@@ -143,9 +143,9 @@ impl Leader {
     async fn take_census(&self, orphans: impl Iterator<Item = Ino>) -> Result<bool, Refusal> {
         let (sessions, born_from) = self.possible_users();
         let is_suspect = |inode: Inode| {
-            inode.attr.kind == Kind::File
-                && !inode.attr.is_unnamed_clone()
-                && self.records().writer(&inode).is_none()
+            let writer = self.records().writer(&inode);
+            writer.inspect(|it| self.note_holder(inode.attr.ino, it.session.node));
+            inode.attr.kind == Kind::File && !inode.attr.is_unnamed_clone() && writer.is_none()
         };
         let inos: Vec<_> = orphans
             .filter(|ino| {
@@ -160,6 +160,7 @@ impl Leader {
             let census = Census { session, shard: self.shard, inos: inos.clone() };
             let open = self.rpc.call(session.node, &census, CENSUS_PATIENCE).await.ok()??;
             self.suspects.absentees.borrow_mut().note_in_use(session.node, &open);
+            open.iter().for_each(|ino| self.note_holder(*ino, session.node));
             Some(open)
         };
         let answers: Option<Vec<_>> =

@@ -45,6 +45,10 @@ impl Leader {
                 self.growth_of_file(*ino, |inode| self.bytes_added(inode, extents))
             }
             Change::Append { ino, data, .. } => self.growth_of_file(*ino, |_| data.size()),
+            // It reserves nothing, but is how a program asks whether its stores into a mapping will fit.
+            Change::Grow { ino, size, .. } => {
+                self.growth_of_file(*ino, |inode| size.saturating_sub(inode.attr.size))
+            }
             Change::Rename { dir, to_dir, to_name, mode, .. } => {
                 let Some(moved) = self.moved_by(&order.change) else {
                     return Ok(Ruling::default());
@@ -111,7 +115,7 @@ impl Leader {
         if !self.quotas.has_heard() {
             return Allowance::Bytes(0);
         }
-        let uncounted = if inode.attr.nlink == 0 { inode.attr.allocated } else { 0 };
+        let uncounted = self.uncounted(inode);
         self.headroom(inode.attr.ino).bytes.map_or(Allowance::Unlimited, |it| {
             Allowance::Bytes(it.free.saturating_sub(BUFFERING_ROOM).saturating_sub(uncounted))
         })
@@ -172,10 +176,9 @@ impl Leader {
     fn growth_of_file(&self, ino: Ino, added: impl FnOnce(&Inode) -> u64) -> Vec<Growth> {
         let inode = self.records().inode(ino).filter(|it| it.project != ProjectId::NONE);
         Vec::from_iter(inode.map(|inode| {
-            // An orphan is in no count, but must not grow without end.
             let bytes = match added(&inode) {
-                added @ 1.. if inode.attr.nlink == 0 => added.saturating_add(inode.attr.allocated),
-                added => added,
+                0 => 0,
+                added => added.saturating_add(self.uncounted(&inode)),
             };
             Growth::new(inode.project, Amount { bytes, files: 0 }, self.shard)
         }))

@@ -32,6 +32,7 @@ impl Leader {
         if let Err(errno) = limits.check_change(&submit.change) {
             return Ok(Report::new(&self, session, false).finish(Err(errno)));
         }
+        let file = owners::file_at_stake(&submit.change);
         let receipt = match self.records().receipt(session, seq) {
             Some(receipt) => receipt,
             None => {
@@ -40,6 +41,7 @@ impl Leader {
                 self.changes.join_or_start(&self, (session, seq), work).await?
             }
         };
+        file.inspect(|ino| self.note_holder(*ino, session.node));
         let answer = self.acknowledge(session, receipt).await?;
         self.give_owed_notices(session.node).await;
         Ok(answer)

@@ -11,6 +11,7 @@ mod full_disks;
 mod half_alive;
 mod handoffs;
 mod healing;
+mod held_orphans;
 mod late_boots;
 mod late_chunks;
 mod later_formats;
