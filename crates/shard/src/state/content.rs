@@ -164,12 +164,15 @@ pub fn compact(
     extent: &Extent,
 ) -> Result<Detail, Halt> {
     check_extent(draft, session, ino, extent)?;
+    // It may leave a cut, which would keep a prepared transaction from applying.
+    let is_claimed = draft.load(ino)?.claimed && draft.records.table.level() >= Level(8);
     let inode = draft.amend(ino)?;
     let size = inode.attr.size;
     if inode.attr.kind != Kind::File || extent.data.size() == 0 {
         return Err(Errno::INVAL.into());
     }
     if inode.has_cut
+        || is_claimed
         || !(inode.rewritten..=inode.attr.content_version).contains(&content_version)
         || extent.end() > size
     {

@@ -375,6 +375,31 @@ fn one_appender_is_asked_to_compact_and_a_rewrite_voids_that() {
 }
 
 #[test]
+fn a_compaction_does_not_keep_a_prepared_link_from_being_counted() {
+    let mut shard = Shard::new();
+    let ino = shard.make(Ino::ROOT, "log", Kind::File, ROOT_USER);
+    for _ in 0..10 {
+        let data = Data::Inline(vec![1; 2048].into());
+        shard.change(Change::Append { ino, data, strip: Default::default() }).unwrap();
+    }
+    let txn = intents::TxnId { coordinator: ShardId(1), term: 1, number: 1 };
+    let (project, link, now, cleared) = Default::default();
+    let steps = vec![steps::Step::Link { ino, project, link }];
+    let mut prepare = intents::Prepare { txn, session: SESSION, now, steps, cleared };
+    let mut draft = Draft::new(shard.records(), ShardId(0), shard.index + 1);
+    intents::weigh(&mut draft, &prepare).unwrap().unwrap();
+    prepare.cleared = draft.footprint;
+    let (id, len) = (ChunkId { session: SESSION, seq: 1, ino }, 10 * 2048);
+    let extent = Extent { offset: 0, data: Data::whole(ChunkRef { id, trio: TrioId(0), len }) };
+    let content_version = shard.inode(ino).attr.content_version;
+    shard.apply(Command::Prepare(Box::new(prepare)));
+    let commit = Some(shard.index);
+    shard.apply(Command::Change(shard.rehearse(Change::Compact { ino, content_version, extent })));
+    shard.apply(Command::Finish { txn, commit, expiry: 0 });
+    assert_eq!(shard.inode(ino).attr.nlink, 2);
+}
+
+#[test]
 fn deleting_everything_leaves_only_the_root_and_the_session() {
     let mut shard = Shard::new();
     let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
