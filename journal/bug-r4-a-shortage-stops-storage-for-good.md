@@ -15,5 +15,10 @@ and a council seat that can be reopened inside its agent. Waiting needs none of 
 
 **Tests.** `shortages`: `disks::a_node_whose_disk_was_full_comes_back_by_itself` and `descriptors::*`. A unit test shows that a sync is not repeated.
 
-**What remains.** On a file system whose `fsync` itself gives `ENOSPC`, the node stops storing, as after any failed sync. The simulator cannot block in a disk call, so
+**A sync that lacks room (R4+).** Where blocks are allocated late, `fsync` itself can give `ENOSPC` or `EDQUOT`, and the node stopped storing until a restart. A reviewer of the known bugs (a model) listed it.
+Such a sync cannot be made again, since the kernel has dropped the writes. So the three roles still stop. But the node starts them again after 2 s, doubling to 30 s, and they recover [from the device](bug-o7-restart-after-a-failed-sync.md).
+First it waits until no disk call of the old roles is under way, and any that had not begun fail. That costs each call two atomic operations. A sync that gives `EIO` still takes an operator.
+The test, `disks::a_node_whose_syncs_lacked_room_comes_back_by_itself`, injects the error with `strace`, so no write is really dropped. Before the fix the node stayed out.
+
+**What remains.** The simulator cannot block in a disk call, so
 there a full disk still stops the role.

@@ -207,8 +207,12 @@ fn create_dirs(path: &Path) -> io::Result<()> {
 /// Whatever the cause, the kernel may have dropped the bytes, and would report success next time.
 /// So the error loses its number, lest anyone take it for a shortage that can be waited out.
 fn failed_sync(error: io::Error) -> io::Error {
-    io::Error::other(format!("a sync failed: {error}"))
+    io::Error::other(FailedSync(error))
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("a sync failed: {0}")]
+struct FailedSync(io::Error);
 
 struct DataFile {
     file: fs::File,

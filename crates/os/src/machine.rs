@@ -71,6 +71,16 @@ impl Machine {
         self.exchange.traffic(role)
     }
 
+    /// Whether a storage role's sync has failed for lack of room since this was last asked.
+    pub fn take_sync_lacked_room(&self) -> bool {
+        self.shortages.take_sync_lacked_room()
+    }
+
+    /// Whether no storage role runs, and nothing that one has begun can still reach the disk.
+    pub fn is_storage_at_rest(&self) -> bool {
+        self.shortages.is_storage_at_rest()
+    }
+
     /// Takes the node's one port. Connections wait until the listener is served.
     pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
         self.listen_on(TcpListener::bind(address)?)
@@ -84,6 +94,7 @@ impl Machine {
     /// Plays a role on the calling thread. When `main` ends, so do its tasks and connections.
     pub fn run<T>(&self, role: Role, main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let _occupied = self.shortages.occupy(role);
         let (tasks, patience) = (LocalSet::new(), Patience::new(role, self.shortages.clone()));
         let result = tasks.block_on(&runtime, async {
             let switch = Switch::start(self.exchange.clone(), role);

@@ -1,6 +1,6 @@
 //! Starts each role on its thread, and decides what it means when one stops.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use baton_council::Succession;
@@ -20,6 +20,9 @@ use crate::config::Config;
 const LAST_WORDS: Duration = Duration::from_secs(1);
 /// How often a node rebuilds damaged metadata by itself, before the disk is taken to be failing.
 const SALVAGES_MAX: usize = 3;
+/// The wait after a sync has lacked room. It doubles for as long as that goes on.
+const RETRY_PAUSE_MIN: Duration = Duration::from_secs(2);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// Starts the council, shard and store roles. They share a disk, so if one stops they all do. A
 /// mount goes on without them; on a node that has none, the result then ends the process.
@@ -41,12 +44,24 @@ pub fn start_storage(
     let machine = machine.clone();
     Ok(async move {
         let mut cause = await_stop(roles).await?;
-        for _ in 0..SALVAGES_MAX {
-            if !is_damage(&cause) {
+        let (mut salvages, mut pause) = (0..SALVAGES_MAX, RETRY_PAUSE_MIN);
+        loop {
+            let (lacked_room, began) = (machine.take_sync_lacked_room(), Instant::now());
+            let next_stop = if is_damage(&cause) {
+                if salvages.next().is_none() {
+                    break;
+                }
+                tracing::warn!("{cause}; it will be rebuilt once the cluster can do without it");
+                salvage(&machine, &storage).await
+            } else if lacked_room {
+                tracing::warn!("{cause:#}. This node will try to store again in {pause:?}");
+                retry_after(pause, &machine, &storage).await
+            } else {
                 break;
-            }
-            tracing::warn!("{cause}; it will be rebuilt once the cluster can do without it");
-            cause = salvage(&machine, &storage).await.unwrap_or_else(|error| error);
+            };
+            cause = next_stop.unwrap_or_else(|error| error);
+            let has_lasted = began.elapsed() > pause + RETRY_PAUSE_MAX;
+            pause = if has_lasted { RETRY_PAUSE_MIN } else { RETRY_PAUSE_MAX.min(pause * 2) };
         }
         if let Some(baton_council::Error::Outdated(_)) = cause.downcast_ref() {
             return Err(cause);
@@ -103,6 +118,20 @@ async fn salvage(machine: &Machine, storage: &Storage) -> Result<anyhow::Error> 
     let config = storage.council.clone();
     let salvage = async |host| Ok(baton_council::salvage(host, config).await?);
     start(machine, Role::Council, salvage)?.join().await??;
+    await_stop(start_storage_roles(machine, storage.clone())?).await
+}
+
+/// Runs the roles again, and gives the cause of their next stop. As at any start, they first have the
+/// kernel drop what the failed sync has left in memory only.
+async fn retry_after(
+    pause: Duration,
+    machine: &Machine,
+    storage: &Storage,
+) -> Result<anyhow::Error> {
+    tokio::time::sleep(pause).await;
+    while !machine.is_storage_at_rest() {
+        tokio::time::sleep(RETRY_PAUSE_MIN).await;
+    }
     await_stop(start_storage_roles(machine, storage.clone())?).await
 }
 

@@ -35,6 +35,31 @@ fn a_node_whose_disk_was_full_comes_back_by_itself() {
     }
 }
 
+/// So it is where blocks are allocated late, as on a thin volume.
+#[test]
+fn a_node_whose_syncs_lacked_room_comes_back_by_itself() {
+    let cluster = Cluster::up();
+    let mut injector = Command::new("strace")
+        .args(["-f", "-qq", "-o/dev/null", "--trace=fdatasync", "--inject=fdatasync:error=ENOSPC"])
+        .arg(format!("--attach={}", cluster.pid(0)))
+        .spawn()
+        .unwrap();
+    let saved = save_until(&cluster, 1, || cluster.log(0).contains("a sync failed"));
+    await_status(&cluster, |status| status["safety"] == "degraded");
+    // The first attempt to come back fails too.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.sh(&format!("kill {}", injector.id()));
+    injector.wait().unwrap();
+    await_safe(&cluster);
+
+    cluster.dev("kill", &["3", "4"]);
+    assert_works(&cluster, 0, 1, "frame");
+    for number in 0..saved {
+        let found = fs::read(cluster.mount(0).join(number.to_string())).unwrap();
+        assert!(found == [number as u8; 15_000], "file {number} is wrong");
+    }
+}
+
 #[test]
 fn a_disk_with_no_inodes_counts_as_full_until_it_has_some() {
     let cluster = Small::up(&[256; 5]);

@@ -2,7 +2,8 @@
 //!
 //! A call that is refused for lack of room, descriptors or memory can be made again: a write names
 //! its place and repeats all its bytes. To the role it is then only a slow call, and nothing has to
-//! be recovered. A sync is never made again.
+//! be recovered. A sync is never made again: the roles stop, and may start afresh once none of
+//! their calls is left.
 
 use std::{
     io,
@@ -18,13 +19,35 @@ use baton_host::{Disk, File, Space};
 use baton_wire::Role;
 use rustix::io::Errno;
 
+use super::FailedSync;
+
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const OF_THE_MACHINE: [Errno; 4] = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN];
 const OF_ROOM: [Errno; 2] = [Errno::NOSPC, Errno::DQUOT];
 
-/// How many calls of a node's roles are waiting. Clones are the same.
+/// What a node's roles have met. Clones are the same.
 #[derive(Clone, Default)]
-pub(crate) struct Shortages(Arc<AtomicUsize>);
+pub(crate) struct Shortages {
+    waiting_calls: Arc<AtomicUsize>,
+    sync_lacked_room: Arc<AtomicBool>,
+    /// Each storage role that runs has a clone, and so has each call of theirs.
+    in_use: Arc<Arc<()>>,
+}
+
+impl Shortages {
+    pub(crate) fn take_sync_lacked_room(&self) -> bool {
+        self.sync_lacked_room.swap(false, SeqCst)
+    }
+
+    pub(crate) fn is_storage_at_rest(&self) -> bool {
+        Arc::strong_count(&*self.in_use) == 1
+    }
+
+    /// The storage is not at rest for as long as the result is kept.
+    pub(crate) fn occupy(&self, role: Role) -> Option<Arc<()>> {
+        matches!(role, Role::Council | Role::Shard | Role::Store).then(|| Arc::clone(&*self.in_use))
+    }
+}
 
 /// What one life of one role waits for.
 pub(crate) struct Patience {
@@ -65,13 +88,28 @@ impl Patience {
         }
     }
 
+    fn attempt<T>(&self, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let occupied = self.shortages.occupy(self.role);
+        if occupied.is_some() && self.has_ended.load(SeqCst) {
+            return Err(io::Error::other("its role has stopped"));
+        }
+        call().inspect_err(|error| {
+            if let Some(FailedSync(cause)) = error.get_ref().and_then(|it| it.downcast_ref())
+                && Errno::from_io_error(cause).is_some_and(|it| OF_ROOM.contains(&it))
+                && occupied.is_some()
+            {
+                self.shortages.sync_lacked_room.store(true, SeqCst);
+            }
+        })
+    }
+
     fn persist<T>(&self, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let mut outcome = call();
         let Some(error) = outcome.as_ref().err().filter(|error| self.waits_for(error)) else {
             return outcome;
         };
         tracing::warn!(%error, role = ?self.role, "waiting for a shortage to pass");
-        self.shortages.0.fetch_add(1, SeqCst);
+        self.shortages.waiting_calls.fetch_add(1, SeqCst);
         while outcome.as_ref().is_err_and(|error| self.waits_for(error)) {
             thread::sleep(RETRY_AFTER);
             if self.has_ended.load(SeqCst) {
@@ -79,7 +117,7 @@ impl Patience {
             }
             outcome = call();
         }
-        self.shortages.0.fetch_sub(1, SeqCst);
+        self.shortages.waiting_calls.fetch_sub(1, SeqCst);
         outcome
     }
 }
@@ -94,7 +132,7 @@ impl<T: ?Sized> Patient<T> {
         };
         self.patience.persist(|| {
             loop {
-                let outcome = call();
+                let outcome = self.patience.attempt(&mut call);
                 if !(outcome.as_ref().is_err_and(wants_room) && self.disk.release_ballast()) {
                     return outcome;
                 }
@@ -167,7 +205,7 @@ impl Disk for Patient<dyn Disk> {
     }
 
     fn is_short(&self) -> bool {
-        self.patience.shortages.0.load(SeqCst) > 0
+        self.patience.shortages.waiting_calls.load(SeqCst) > 0
     }
 }
 
@@ -197,15 +235,15 @@ impl File for Patient<dyn File> {
     }
 
     fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
-        self.inner.punch(offset, len)
+        self.patience.attempt(|| self.inner.punch(offset, len))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.inner.sync()
+        self.patience.attempt(|| self.inner.sync())
     }
 
     fn write_back(&self, offset: u64, len: u64) -> io::Result<()> {
-        self.inner.write_back(offset, len)
+        self.patience.attempt(|| self.inner.write_back(offset, len))
     }
 }
 
