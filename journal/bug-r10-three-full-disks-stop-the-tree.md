@@ -25,8 +25,12 @@ That replaces a test which required that a full disk put its checkpoints off, an
 **Its size.** At first it was 32 MiB at most, whatever the checkpoints might have to copy. It is now as large as the state file, from 32 MiB to 1 GiB, and a metric and an alert say when part of it is missing.
 A flat 1 GiB was rejected, since 40 nodes of a demo on one disk would then hold 40 GiB for nothing. How much longer a large one lasts was not measured.
 
-**Still open.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, first ran this release on a disk with nothing free, or has a file system
-without `fallocate`, waits for room as before. Under a filler that never stopped, a ballast of 5.5 MiB shrank by 0.2 MiB in three minutes.
-`disks::three_full_disks_stop_no_read_once_their_ballast_is_used_up` is expected to fail.
+**When the ballast is gone.** The other program may win a slice: under a filler that never stopped, a ballast of 5.5 MiB shrank by 0.2 MiB in three minutes. After the last, the tree stopped as before.
+So the log and the state file now each keep 4 MiB allocated ahead of what they have written, at most an eightieth of the disk, and a trim leaves as much. That is never let go. An [exhausted](bug-rebuild-2-renames-stop-a-full-cluster.md) shard
+does not grow and makes small checkpoints, so it uses the same pages again. It costs a few `fallocate` calls for each checkpoint.
+`disks::three_full_disks_stop_no_read_once_their_ballast_is_used_up` gave `EIO` before. It passed 7 runs of 7 afterwards, and once with 70 s in place of its 12.
+
+**Still open.** We allocate the lowest unwritten pages, and redb is only likely to take those. A node with no ballast still waits for room if it owed more than that to a checkpoint when the disk filled. So does one that first ran on a disk with nothing free, or has
+no `fallocate`. Serving reads with no write at all was not built.
 
 **What failed.** Leaving the refused bytes out of a refusal's entry, with longer logs. That only put the stall off.

@@ -25,3 +25,4 @@ No hedge goes to a store with a backlog, and none is made once three have one. A
 **Cost.** Nothing until a store is a second late. With three slow disks in a large cluster, a chunk that is queued on them waits instead of going round.
 
 **Tests.** In the store's `data_path`: `writes::overloaded_disks_cost_time_but_no_error_and_few_repeats`, where 26 of 36 chunks failed before the fix. `a_store_that_answers_but_whose_disk_hangs…` guards the limit.
+On real disks of 5 MiB/s, five writers got no error, and each disk took 193 to 196 MiB for a share of 180.

@@ -12,4 +12,4 @@
 
 **Cost.** A number for each such directory, every two minutes.
 
-**Test.** The real thing takes eleven minutes, so the suite has only a unit test of the rule: `a_directory_is_kept_alive_on_any_kernel`.
+**Test.** The real thing takes eleven minutes, so the suite has only a unit test of the rule: `a_directory_is_kept_alive_on_any_kernel`. The finder's case passed once with the fix.

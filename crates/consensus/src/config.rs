@@ -22,6 +22,8 @@ pub struct Config {
     /// How much of a group's log its leader keeps in memory for a follower that has fallen behind.
     /// One that is further behind gets a snapshot.
     pub catch_up_bytes: u64,
+    /// The most that the log and the state file each keep allocated beyond what they have written.
+    pub allocated_ahead: u64,
     /// Snapshots travel in pieces of about this size.
     pub piece_bytes: u64,
     /// Entries go at once only to as many followers as a commit needs, and to the rest a tick later.
@@ -37,6 +39,7 @@ impl Default for Config {
             checkpoint_bytes: 8 * MIB,
             checkpoint_every: Duration::from_secs(60),
             catch_up_bytes: 32 * MIB,
+            allocated_ahead: 4 * MIB,
             piece_bytes: MIB,
             has_spares: true,
             succession: Succession::default(),

@@ -117,8 +117,12 @@ impl Stored {
 
 impl Store {
     pub async fn open(host: Host, dir: &str, config: Config) -> Result<Rc<Self>, Error> {
-        let directory =
-            Directory { disk: host.disk(), path: dir.to_owned(), cache_bytes: config.cache_bytes };
+        let directory = Directory {
+            disk: host.disk(),
+            path: dir.to_owned(),
+            cache_bytes: config.cache_bytes,
+            allocated_ahead: config.allocated_ahead,
+        };
         // Odd, so that zeros never look like a frame.
         let (place, fresh_id) = (directory.clone(), host.random() | 1);
         let level = host.level().get();

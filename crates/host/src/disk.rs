@@ -69,6 +69,9 @@ pub trait File: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Gives a range's space back. It reads as zeros afterwards.
     fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
+    /// Allocates the first so many bytes that have not been written, in holes and then beyond the end,
+    /// as far as it can. It changes neither the contents nor the size.
+    fn allocate_ahead(&self, _bytes: u64) {}
     /// Makes the bytes and the size durable, but not the name.
     fn sync(&self) -> io::Result<()>;
     /// Sends these written bytes to the device, after any sync that the node is waiting for. It

@@ -27,8 +27,8 @@ use std::{
 use baton_host::{Disk, File, Space};
 use rustix::{
     fs::{
-        Advice, AtFlags, FallocateFlags, Mode, OFlags, fadvise, fallocate, fstatvfs, mkdirat,
-        renameat, unlinkat,
+        Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom, fadvise, fallocate, fstatvfs,
+        mkdirat, renameat, seek, unlinkat,
     },
     io::{Errno, ReadWriteFlags, preadv2},
 };
@@ -271,6 +271,20 @@ impl File for DataFile {
         }
     }
 
+    fn allocate_ahead(&self, mut bytes: u64) {
+        let mut from = 0;
+        while bytes > 0 {
+            // What is allocated and unwritten counts as a hole, so this takes no more each time.
+            let hole = seek(&self.file, SeekFrom::Hole(from)).unwrap_or(from);
+            from = seek(&self.file, SeekFrom::Data(hole)).unwrap_or(u64::MAX);
+            let len = bytes.min(from - hole);
+            if fallocate(&self.file, FallocateFlags::KEEP_SIZE, hole, len).is_err() {
+                return;
+            }
+            bytes -= len;
+        }
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.syncs.fetch_add(1, Relaxed);
         let outcome = self.file.sync_data();
@@ -387,6 +401,21 @@ mod tests {
             let past_the_end = disk.read_device("a", &mut [0; 4], offset).unwrap_err();
             assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);
         }
+    }
+
+    #[test]
+    fn allocating_ahead_changes_no_byte_and_does_not_add_up() {
+        use std::os::unix::fs::MetadataExt;
+        const MIB: u64 = 1 << 20;
+        let dir = tempfile::tempdir().unwrap();
+        let file = DataDir::lock(dir.path()).unwrap().open("a", true).unwrap();
+        [0, MIB].into_iter().for_each(|at| file.write_at(&[7; 4096], at).unwrap());
+        (0..4).for_each(|_| file.allocate_ahead(2 * MIB));
+        let path = dir.path().join("a");
+        assert_eq!(fs::metadata(&path).unwrap().blocks() * 512 / MIB, 2);
+        let bytes = fs::read(path).unwrap();
+        assert_eq!(bytes.len() as u64, MIB + 4096);
+        assert_eq!(bytes.iter().filter(|byte| **byte == 7).count(), 8192);
     }
 
     #[test]

@@ -109,8 +109,9 @@ impl Store {
             let content = state.content_bytes()?;
             let state = directory.shrink(state, &manifest, least_size)?;
             if let Some(marker) = marker {
-                state.trim(marker, directory.cache_bytes)?;
+                state.trim(marker, directory.cache_bytes, directory.bytes_ahead())?;
             }
+            directory.allocate_ahead();
             let bases: Result<Vec<_>, _> = writes.iter().map(|(id, _)| state.base(*id)).collect();
             Ok::<_, Error>((bases?, state, writes, content, directory.free()))
         });

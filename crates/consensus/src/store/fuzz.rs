@@ -14,7 +14,12 @@ use crate::log::{Content, Entry, HardState, Log};
 const LOG_ID: u64 = 7;
 
 fn directory() -> Directory {
-    Directory { disk: World::new(0).disk(NodeId(0)), path: "groups".into(), cache_bytes: 1 << 16 }
+    Directory {
+        allocated_ahead: 0,
+        disk: World::new(0).disk(NodeId(0)),
+        path: "groups".into(),
+        cache_bytes: 1 << 16,
+    }
 }
 
 fn records() -> [(u32, Record); 3] {

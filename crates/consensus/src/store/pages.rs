@@ -98,12 +98,13 @@ impl CheckedPages {
         *self.fillers() = Some(fillers);
     }
 
-    /// Gives back the space of the pages that the fillers had. They must be free again.
-    pub fn punch_diverted(&self) -> io::Result<()> {
+    /// Gives back the space of the pages that the fillers had, but for the first `kept` bytes. They must be free again.
+    pub fn punch_diverted(&self, kept: u64) -> io::Result<()> {
         let (fillers, len) = (self.fillers().take(), redb::StorageBackend::len(self)?);
         let places = fillers.iter().flat_map(Fillers::places);
         let mut holes = Vec::<Range<u64>>::new();
-        for page in places.flat_map(|place| place.start / PAGE..place.end.min(len) / PAGE) {
+        let pages = places.flat_map(|place| place.start / PAGE..place.end.min(len) / PAGE);
+        for page in pages.skip((kept / PAGE) as usize) {
             self.lineage().forget(page);
             let (at, _) = locate(page);
             match holes.last_mut() {

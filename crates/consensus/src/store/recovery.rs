@@ -25,6 +25,10 @@ const WASTE_MAX: u64 = 16;
 const COPY_MAX: u64 = 256 * 1024 * 1024;
 /// ...or the disk has no room for this many times as much.
 const COPY_ROOM: u64 = 4;
+/// No file has more than this share of the disk allocated ahead...
+const AHEAD_SHARE: u64 = 80;
+/// ...and it takes that only while this many times as much is free.
+const AHEAD_ROOM: u64 = 4;
 
 /// Where a role's two files are.
 #[derive(Clone)]
@@ -32,6 +36,7 @@ pub(super) struct Directory {
     pub disk: Arc<dyn Disk>,
     pub path: String,
     pub cache_bytes: u64,
+    pub allocated_ahead: u64,
 }
 
 /// A change to one group's replica.
@@ -104,7 +109,21 @@ impl Directory {
         for (group, record) in replay {
             recovered.replay(group, record)?;
         }
+        self.allocate_ahead();
         Ok(recovered)
+    }
+
+    /// Unlike the ballast, this never has to be let go, so no other program can take it.
+    pub fn allocate_ahead(&self) {
+        let bytes = self.bytes_ahead();
+        if self.disk.space().is_ok_and(|space| space.free > bytes * AHEAD_ROOM) {
+            let files = [LOG, STATE].into_iter().flat_map(|name| self.open(name, false));
+            files.for_each(|file| file.allocate_ahead(bytes));
+        }
+    }
+
+    pub fn bytes_ahead(&self) -> u64 {
+        self.disk.space().map_or(0, |space| self.allocated_ahead.min(space.total / AHEAD_SHARE))
     }
 
     /// What a trim has just given back goes to the ballast first, before another program takes it.

@@ -76,8 +76,8 @@ impl Fillers {
 }
 
 impl StateFile {
-    /// Nothing else may write meanwhile.
-    pub fn trim(&self, marker: [u64; 2], cache_bytes: u64) -> Result<(), redb::Error> {
+    /// The first `kept` bytes of free pages stay allocated. Nothing else may write meanwhile.
+    pub fn trim(&self, marker: [u64; 2], cache_bytes: u64, kept: u64) -> Result<(), redb::Error> {
         let marker = marker.map(u64::to_le_bytes).concat();
         let filler = |page: u64| [marker.clone(), vec![0; page as usize - 2 * HEAD]].concat();
         let len = self.pages.len()?;
@@ -96,7 +96,7 @@ impl StateFile {
             (0..=cache_bytes / FLUSHING_FILLER).try_for_each(|_| store(&large))?;
         }
         transaction.abort()?;
-        Ok(self.pages.punch_diverted()?)
+        Ok(self.pages.punch_diverted(kept)?)
     }
 }
 
@@ -156,7 +156,7 @@ mod tests {
             save(&state, (0..KEYS).filter(|key| key % 8 == 1), false);
             let before = used();
             world.power_cut_after(node, operations);
-            if state.trim([7, operations], CACHE).is_ok() && operations == u64::MAX {
+            if state.trim([7, operations], CACHE, 0).is_ok() && operations == u64::MAX {
                 assert!(used() < before / 2, "{} of {before} are still used", used());
                 assert_holds(&old_reader, (0..KEYS).filter(|key| key % 8 <= 1));
                 save(&state, KEYS..2 * KEYS, true);

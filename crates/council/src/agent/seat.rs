@@ -71,6 +71,7 @@ impl Agent {
         // They suit only a group that keeps no stamps (journal/a-disk-that-is-a-moment-old.md).
         let config = baton_consensus::Config {
             has_spares: false,
+            allocated_ahead: 512 << 10,
             succession: self.config.succession.clone(),
             ..Default::default()
         };

@@ -30,8 +30,16 @@ const OF_ROOM: [Errno; 2] = [Errno::NOSPC, Errno::DQUOT];
 pub(crate) struct Shortages {
     waiting_calls: Arc<AtomicUsize>,
     sync_lacked_room: Arc<AtomicBool>,
-    /// Each storage role that runs has a clone, and so has each call of theirs.
-    in_use: Arc<Arc<()>>,
+    /// The storage roles that run, and their calls that are under way.
+    occupants: Arc<AtomicUsize>,
+}
+
+pub(crate) struct Occupant<'a>(&'a AtomicUsize);
+
+impl Drop for Occupant<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, SeqCst);
+    }
 }
 
 impl Shortages {
@@ -40,12 +48,15 @@ impl Shortages {
     }
 
     pub(crate) fn is_storage_at_rest(&self) -> bool {
-        Arc::strong_count(&*self.in_use) == 1
+        self.occupants.load(SeqCst) == 0
     }
 
     /// The storage is not at rest for as long as the result is kept.
-    pub(crate) fn occupy(&self, role: Role) -> Option<Arc<()>> {
-        matches!(role, Role::Council | Role::Shard | Role::Store).then(|| Arc::clone(&*self.in_use))
+    pub(crate) fn occupy(&self, role: Role) -> Option<Occupant<'_>> {
+        matches!(role, Role::Council | Role::Shard | Role::Store).then(|| {
+            self.occupants.fetch_add(1, SeqCst);
+            Occupant(&self.occupants)
+        })
     }
 }
 
@@ -236,6 +247,10 @@ impl File for Patient<dyn File> {
 
     fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
         self.patience.attempt(|| self.inner.punch(offset, len))
+    }
+
+    fn allocate_ahead(&self, bytes: u64) {
+        self.inner.allocate_ahead(bytes);
     }
 
     fn sync(&self) -> io::Result<()> {
