@@ -69,6 +69,9 @@ A needed node could also owe all of its free space to one checkpoint, though the
 
 **What failed.** Making an unlink wait until there were fewer orphans. A mount answers a census only after its own changes, so the two waited for each other.
 
+Holding entries back had a cost that we missed at first: each checkpoint saves a copy of those that wait. In one run of the test a follower took 260 KB in one message, and those copies used its last byte.
+On a tight disk a follower now takes only as much of a message as it can pay for, at three times the price.
+
 **Cost.** More checkpoints on a tight disk, and nothing on a roomy one.
 
 **Limits.** A key's cost is still an estimate. Entries that prune a snapshot, recount a quota or release a dead node's locks keep their size, which the reserve of a disk under about 256 MiB may not cover. That was not tried.

@@ -18,7 +18,12 @@ pub(crate) struct LostEntry(pub u64);
 
 impl Node {
     /// Takes a message whose envelope is sound.
-    pub fn receive(&mut self, from: ReplicaId, term: u64, message: Raft) -> Result<(), LostEntry> {
+    pub fn receive(
+        &mut self,
+        from: ReplicaId,
+        term: u64,
+        mut message: Raft,
+    ) -> Result<(), LostEntry> {
         if let Raft::Heartbeat { commit, applied, .. } = message
             && term >= self.term()
         {
@@ -37,6 +42,13 @@ impl Node {
             self.note_leader_in_round(from, term);
         }
         let from = raft_id(from);
+        if let Raft::Append { entries, .. } = &mut message {
+            // To the leader it is as if the rest had been in a message that was lost.
+            let left = entries.iter().scan(self.store.affordable_bytes(), |left, entry| {
+                left.checked_sub(entry.size()).map(|rest| *left = rest)
+            });
+            entries.truncate(left.count().max(1));
+        }
         if !self.admits(from, term, &message) {
             return Ok(());
         }

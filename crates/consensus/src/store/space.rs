@@ -13,6 +13,8 @@ use super::Store;
 
 /// An entry is stored in the log, and then in pages that may be half empty.
 pub(super) const COST_PER_BYTE: u64 = 3;
+/// On a tight disk it may wait through several checkpoints to be applied, and each saves a copy.
+const TIGHT_COST_PER_BYTE: u64 = 9;
 /// However small a change is, it may copy a page.
 const COST_PER_KEY: u64 = 4096;
 /// A store that is not starved may always owe this much, so that it keeps moving.
@@ -58,6 +60,14 @@ impl Store {
         self.config.tick * self.starved_ticks.get()
     }
 
+    /// The most bytes of entries that a follower can pay for now.
+    pub fn affordable_bytes(&self) -> u64 {
+        match self.room.get().is_tight {
+            true => self.credit().saturating_sub(self.debt()) / TIGHT_COST_PER_BYTE,
+            false => u64::MAX,
+        }
+    }
+
     /// Whether a follower may take entries of this size. They count from now on.
     pub fn admit(&self, bytes: u64) -> bool {
         let has_room = !self.is_congested();
@@ -67,7 +77,8 @@ impl Store {
 
     /// At most about this much of the disk will go to what has been taken and not yet saved.
     pub(super) fn debt(&self) -> u64 {
-        (self.backlog() + self.admitted_bytes.get()) * COST_PER_BYTE + self.debt_for_keys()
+        let cost = if self.room.get().is_tight { TIGHT_COST_PER_BYTE } else { COST_PER_BYTE };
+        (self.backlog() + self.admitted_bytes.get()) * cost + self.debt_for_keys()
     }
 
     fn debt_for_keys(&self) -> u64 {
