@@ -10,4 +10,4 @@
 
 **Fix.** The manual now advises `Wants=` and `After=`, with `AssertPathIsMountPoint=` to keep a job from starting without the tree.
 
-**Test.** The two `a-job-outlives-*` in `packaging/tests` take the job's unit from the manual, under a real systemd. A cover on the mount point passes the assertion, and gives the job `ENOTCONN`.
+**Test.** The two `a-job-outlives-*` in `packaging/tests` take the job's unit from the manual, under a real systemd. Both fail with the old advice. A cover on the mount point passes the assertion, and gives the job `ENOTCONN`.

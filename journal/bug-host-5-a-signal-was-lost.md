@@ -23,3 +23,5 @@ It gives up asking once the unit has failed, because `reset-failed` before a sta
 The supervisor could instead watch a pipe in systemd's store of descriptors, which a stop closes. But a failure closes it too, and that is when a stand-in is needed.
 
 The test is `restart`: `failures::a_stand_in_stops_with_its_unit_and_not_after_a_failure`, with a mock of `systemctl`. The finder's case passes under systemd 252.
+
+Under a real systemd, the two `a-stop-*` in `packaging/tests` fail on 0.3.0, and pass now.

@@ -12,4 +12,4 @@ A line that was written by the old manual keeps the bug until that is added, whi
 
 **Cost.** If the cluster does not answer at all, a boot can wait for both helpers, up to about 35 s instead of 30.
 
-**Test.** `mounting::two_mount_helpers_at_once_both_wait_for_a_late_cluster` in `guards` failed before. `packaging/tests/fstab-gives-a-job-the-tree-from-boot-to-shutdown.test` runs the manual's line under a real systemd. Both of the tester's cases pass, host-8's with the new line.
+**Test.** `mounting::two_mount_helpers_at_once_both_wait_for_a_late_cluster` in `guards` failed before. `packaging/tests/fstab-gives-a-job-the-tree-from-boot-to-shutdown.test` runs the manual's line under a real systemd, and loses its checkpoint with the old one. Both of the tester's cases pass, host-8's with the new line.

@@ -8,4 +8,4 @@ An outside tester of hosts (a model) found it, under a real systemd in an emulat
 
 **Fix.** The door is stored with `FDPOLL=0`. The others are still watched, so that a dead connection leaves the store. It costs nothing.
 
-**Test.** The stand-in in `restart` now refuses what systemd does. With that, both tests in `deposits` failed before. The tester's case passes under a real systemd, as `packaging/tests/sendfile-waits-after-both-processes-are-killed.test`.
+**Test.** The stand-in in `restart` now refuses what systemd does. With that, both tests in `deposits` failed before. The tester's case passes under a real systemd, as `packaging/tests/sendfile-waits-after-both-processes-are-killed.test`. That fails on 0.3.0, by systemd's complaint.
