@@ -222,6 +222,16 @@ fn what_may_be_a_last_try_to_enter_or_open_a_directory_during_its_move_gets_a_pa
 /// Older kernels drop a name whose lookup gives `EIO`.
 #[test]
 fn a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up() {
+    let expected = if is_linux_before([7, 3]) { libc::ENOMEM } else { libc::EIO };
+    assert_eq!(fail_a_lookup_and_keep_the_path(), Some(expected));
+}
+
+#[test]
+fn a_cut_off_nodes_lookup_of_a_working_directory_gives_eio() {
+    assert_eq!(fail_a_lookup_and_keep_the_path(), Some(libc::EIO));
+}
+
+fn fail_a_lookup_and_keep_the_path() -> Option<i32> {
     let cluster = Cluster::up();
     let tops @ [here, _] = &[4, 1].map(|node| cluster.mount(node));
     let idler = workplace(tops, false);
@@ -234,10 +244,7 @@ fn a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up() 
     let (error, shown) = (caller.join().unwrap().unwrap_err(), idler.path(here));
     cluster.dev("heal", &[]);
     assert_eq!(shown, Path::new("wip/shot"));
-    assert_eq!(
-        error.raw_os_error(),
-        Some(if is_linux_before([7, 3]) { libc::ENOMEM } else { libc::EIO })
-    );
+    error.raw_os_error()
 }
 
 /// The kernel drops the old name and forgets its id, while the daemon still waits for a lock to move that.
