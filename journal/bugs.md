@@ -192,8 +192,11 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 
 **Found in 0.3.0, or in its fixes.** Most ids begin with the name of their tester's part.
 
+- [A compaction could keep a committed link from being counted](bug-a-compaction-beside-a-transaction.md)
+- [A reload kept the old release's eBPF programs](bug-a-reload-kept-the-old-ebpf-programs.md)
 - [A truncation's reply undid a refresh](bug-a-truncations-reply-undid-a-refresh.md)
 - [admin-1, admin-3, admin-6 to admin-8](bug-admin-1-the-new-steps-still-lost-files.md): flaws in the backup and the new restore steps
+- [After a pause](bug-after-a-pause-fenced-files-were-refreshed.md): calls waited behind the refresh of fenced files (partly fixed)
 - [allowances-1 to -5](bug-allowances-1-gaps-in-the-promise-of-room.md): gaps in the promise of room
 - [connectors-2 and connectors-7](bug-connectors-2-samba-and-locked-ranges.md): Samba truncated and read locked ranges
 - [connectors-3](bug-connectors-3-a-rejoined-machine-forgot-lost-locks.md): a machine that joined again forgot its lost locks
@@ -201,13 +204,14 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [connectors-5, A10](bug-connectors-5-import-kept-another-file.md): a catch-up `import` kept another file's bytes
 - [connectors-6](bug-connectors-6-a-container-keeps-a-dead-mount.md): a container with a volume inside the tree never gets the tree back (open)
 - [connectors-8, programs-1, programs-4](bug-connectors-8-cp-mixed-files.md): `baton cp` mixed files, and `baton rm` ignored a slash
+- [Container](bug-container-a-read-only-view-became-writable.md): a read-only container got a writable tree
 - [core-1, core-2](bug-core-1-a-council-of-two-could-not-restart.md): a recovery that had stopped half way could not be finished
-- [data-3](bug-data-3-a-ring-write-inside-a-file.md): an `io_uring` write in the middle of a file gives `ESTALE` (open)
+- [data-3](bug-data-3-a-ring-write-inside-a-file.md): an `io_uring` write in the middle of a file gives `ESTALE`
 - [holders-1](bug-holders-1-a-false-end-under-a-lost-lock.md): a reader that had lost its lock got a false end of file
-- [holders-6](bug-holders-6-a-timer-loses-a-waiters-place.md): a program with an interval timer never gets a busy lock (open)
-- [holders-9](bug-holders-9-many-lost-locks-slow-every-call.md): with many lost locks, every `open` and change on the node takes seconds (open)
-- [holders-10](bug-holders-10-bystanders-count-as-holders.md): programs that lost no lock are treated as if they had (open)
-- [holders-11](bug-holders-11-a-failed-wait-is-granted.md): a lock wait that failed is granted afterwards (open)
+- [holders-6](bug-holders-6-a-timer-loses-a-waiters-place.md): a program with an interval timer never got a busy lock
+- [holders-9 and F2+b](bug-holders-9-many-lost-locks-slow-every-call.md): many lost locks, or one stuck process, held up every call on the node
+- [holders-10](bug-holders-10-bystanders-count-as-holders.md): programs that lost no lock were treated as if they had
+- [holders-11](bug-holders-11-a-failed-wait-is-granted.md): a lock wait that failed was granted afterwards
 - [holders-12](bug-holders-12-a-query-for-ones-own-lock.md): a query for one's own lock answered backwards
 - [host-1](bug-host-1-an-earlier-store-undid-a-write.md): on Linux 6.1, an earlier store undid a confirmed write
 - [host-2, host-10](bug-host-2-the-backup-skipped-names.md): the nightly backup skipped names, and split hard links
@@ -217,41 +221,51 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [host-7 and host-8](bug-host-7-fstab-and-a-late-cluster.md): with fstab, jobs ran without the tree
 - [host-9](bug-host-9-systemd-refused-the-door.md): systemd never stored the door
 - [host-11](bug-host-11-snapshots-went-with-the-schedule-off.md): full disks dropped snapshots though the schedule was off
+- [jobs-2 and jobs-8](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md): one job's lost lock gave other programs errors
+- [jobs-4 and jobs-6](bug-jobs-4-when-a-push-is-given-up.md): pushes were given up too early, and too late
 - [K4+a](bug-k4-msync-missed-a-page-that-was-yet-to-be-dirtied.md): `msync` missed a page that a disk had filled
 - [K4+b](bug-k4-waiting-for-pins-before-a-yield.md): a purge still loses direct I/O into a mapping (open)
 - [K8, reloads-3](bug-k8-a-move-was-answered-by-an-old-clock.md): a move was answered by the clock of the one before
+- [K8+a and P7c](bug-k8-p7c-refusing-and-waiting.md): refusing a move, and waiting for a lease (both tried, and removed)
 - [K17+a](bug-k17-munmap-during-a-purge.md): `munmap` after `close` saved nothing during a purge (partly open)
 - [K24+](bug-k24-a-lost-read-after-its-mapping-had-gone.md): a lost read went unreported once its mapping had gone
 - [K25, reloads-4](bug-k25-a-new-leader-purged-owned-pages.md): a change of leader purged pages that direct I/O was filling
+- [L1+a](bug-l1-a-tripwire-for-syncfs.md): `syncfs` missed stores, and saved nothing before Linux 6.16 (partly open)
 - [L1+b](bug-l1-syncfs-with-no-sure-barrier.md): `syncfs` with no sure barrier (partly open)
 - [ledger-1](bug-ledger-1-a-purge-had-no-way-round-a-cut.md): one cut link hung `msync` on other nodes
-- [ledger-2](bug-ledger-2-snapshots-beside-a-cut-link.md): one cut link makes snapshots unreadable on a node (open)
+- [ledger-2](bug-ledger-2-snapshots-beside-a-cut-link.md): one cut link makes snapshots unreadable on a node
 - [ledger-3](bug-ledger-3-an-open-at-a-crash-left-a-handle.md): an `open` under way at a crash left a handle for good
 - [ledger-4](bug-ledger-4-a-saved-file-counted-as-lost.md): after a crash, `fsync` failed for a file that had been saved
-- [ledger-5](bug-ledger-5-a-move-gives-estale-across-a-crash.md): a directory's rename gives `ESTALE` across a crash (open)
-- [ledger-6](bug-ledger-6-a-crash-refuses-a-copy.md): `copy_file_range` of an unchanged file gives `EPERM` across a crash (open)
+- [ledger-5](bug-ledger-5-a-move-gives-estale-across-a-crash.md): a directory's rename gives `ESTALE` across a crash
+- [ledger-6](bug-ledger-6-a-crash-refuses-a-copy.md): `copy_file_range` of an unchanged file gives `EPERM` across a crash
+- [N1+ and X8+](bug-n1-x8-timers-stood-for-proof.md): timers stood for proof that a caller had acted on its reply
 - [names-1](bug-names-1-a-change-after-a-chmod.md): a user's change was applied after another node's `chmod`
 - [names-2](bug-names-2-getcwd-in-a-removed-directory.md): `getcwd` gave the path of a directory that another node had removed
-- [names-5](bug-names-5-a-rename-into-a-removed-directory.md): a rename into a removed directory gives `ESTALE` every time (open)
-- [names-6](bug-names-6-an-open-files-old-path.md): `/proc/self/fd` gives a renamed file's old path (open)
-- [owed-2](bug-owed-2-crossed-rmdirs-take-two-seconds.md): two crossed `rmdir`s take 2 s (open)
-- [owed-3, owed-4](bug-owed-3-false-errors-after-a-restart.md): false errors after a restart (open)
-- [programs-2](bug-programs-2-stores-are-dated-when-saved.md): stores are dated when they are saved (open)
+- [names-5](bug-names-5-a-rename-into-a-removed-directory.md): a rename into a removed directory gives `ESTALE` every time
+- [names-6](bug-names-6-an-open-files-old-path.md): `/proc/self/fd` gives a renamed file's old path
+- [O10+, O5+](bug-o10-o5-a-loss-went-unseen.md): going on after a blackout lost saved changes in silence
+- [owed-2](bug-owed-2-crossed-rmdirs-take-two-seconds.md): two crossed `rmdir`s take 2 s
+- [owed-3, owed-4](bug-owed-3-false-errors-after-a-restart.md): false errors after a restart (partly open)
+- [P7b](bug-p7b-a-user-took-the-nodes-sockets.md): a user who took a node's socket kept it from being reloaded
+- [programs-2](bug-programs-2-stores-are-dated-when-saved.md): stores are dated when they are saved (partly fixed)
 - [programs-3, programs-5, programs-8](bug-programs-3-commands-refused-real-paths.md): commands mistook paths
-- [programs-6](bug-programs-6-an-append-from-a-mapping-is-torn.md): a large append from a mapping is torn on a healthy node (open)
-- [programs-7](bug-programs-7-a-renamed-link-shows-as-deleted.md): a hard-linked file that is renamed on its own node shows as deleted (open)
-- [programs-9](bug-programs-9-warm-leaves-the-disk-cache-empty.md): `baton warm` succeeds and leaves the disk cache empty (open)
+- [programs-6](bug-programs-6-an-append-from-a-mapping-is-torn.md): a large append from a mapping was torn on a healthy node
+- [programs-7](bug-programs-7-a-renamed-link-shows-as-deleted.md): a hard-linked file that is renamed on its own node shows as deleted
+- [programs-9](bug-programs-9-warm-leaves-the-disk-cache-empty.md): `baton warm` succeeds and leaves the disk cache empty
+- [Quota+](bug-quota-open-unlinked-files.md): open unlinked files passed a quota without bound
 - [rebuild-1](bug-rebuild-1-slow-disks-ended-the-council.md): on slow disks the council deposed its leader, and could not elect another
-- [rebuild-2](bug-rebuild-2-renames-stop-a-full-cluster.md): renaming files on a full cluster stops it (open)
-- [rebuild-3](bug-rebuild-3-a-reload-on-a-failed-disk.md): a reload on a failed disk ends a working mount (open)
+- [rebuild-2](bug-rebuild-2-renames-stop-a-full-cluster.md): renaming files on a full cluster stops it
+- [rebuild-3](bug-rebuild-3-a-reload-on-a-failed-disk.md): a reload on a failed disk ends a working mount
 - [rebuild-4](bug-rebuild-4-two-names-with-one-hash.md): two names with one hash give `ENOSPC` (open)
 - [record-1](bug-record-1-growth-waited-for-strangers.md): a file's growth waited for strangers
-- [record-2](bug-record-2-a-stop-gives-waiting-readers-eperm.md): stopping a node that is cut off gives its waiting readers `EPERM` (open)
+- [record-2](bug-record-2-a-stop-gives-waiting-readers-eperm.md): stopping a node that is cut off gives its waiting readers `EPERM`
 - [reloads-1](bug-reloads-1-a-busy-node-never-wound-down.md): a busy node never wound down
 - [reloads-2](bug-reloads-2-a-starved-copy-got-a-false-end.md): a starved `copy_file_range` got a false end
-- [reloads-5](bug-reloads-5-a-reload-refuses-a-copy.md): a planned reload gives `copy_file_range` `EPERM` (open)
-- [reloads-6](bug-reloads-6-a-move-waits-for-a-background-job.md): a directory's rename waits with no limit for a background job on another node (open)
-- [rights-5](bug-rights-5-set-id-bits-survive.md): set-id bits survive two changes that clear them elsewhere (open)
+- [reloads-5](bug-reloads-5-a-reload-refuses-a-copy.md): a planned reload gives `copy_file_range` `EPERM`
+- [reloads-6](bug-reloads-6-a-move-waits-for-a-background-job.md): a directory's rename waits with no limit for a background job on another node (partly open)
+- [rights-5](bug-rights-5-set-id-bits-survive.md): set-id bits survive two changes that clear them elsewhere
+- [rollout-1 to rollout-4](bug-rollout-1-four-slips-of-the-operators-tools.md): drains, imports and backups at their edges
+- [rollout-5](bug-rollout-5-a-crash-during-a-takeover.md): one crash during a takeover ended the mount
 - [runbook-1](bug-runbook-1-a-disk-mounted-late.md): a data disk that was mounted after its node had started
 - [runbook-2, runbook-9, upgrade-5](bug-runbook-2-the-steps-destroyed-what-survived.md): the runbook's steps destroyed what had survived
 - [runbook-3](bug-runbook-3-lost-seats-formed-their-old-council.md): lost seats booted and served the old tree
@@ -265,21 +279,28 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [snapshots-2 and user-5](bug-snapshots-2-a-deleted-snapshot-under-a-new-name.md): a node's `snapshots` directory answered wrongly
 - [snapshots-3, -4 and -5](bug-snapshots-3-quotas-are-judged-by-old-figures.md): quotas were judged by old figures
 - [stores-1, shards-6](bug-stores-1-maintenance-blocked-saves.md): nodes in maintenance were never given a trio
-- [stores-2](bug-stores-2-a-slow-disk-alone-in-its-rack.md): one slow disk that is alone in its rack gives other nodes' writes `EIO` (open)
-- [stores-3](bug-stores-3-rot-on-a-full-disk.md): rot on a full disk is never mended (open)
-- [stores-4](bug-stores-4-an-absent-nodes-open-files-are-collected.md): a node that is away for nine minutes loses the replaced files that it has open (open)
-- [stores-5](bug-stores-5-a-removed-directory-is-collected-in-use.md): a removed directory that is still in use gives `ESTALE` after ten minutes (open)
-- [stores-6](bug-stores-6-a-drain-condemns-a-waiting-append.md): a drain condemns the chunk of an append that is still waiting (open)
-- [stress-1](bug-stress-1-lock-waiters-jam-their-shard.md): a few thousand waiters for one lock jam their shard (open)
+- [stores-2](bug-stores-2-a-slow-disk-alone-in-its-rack.md): one slow disk that is alone in its rack gives other nodes' writes `EIO`
+- [stores-3](bug-stores-3-rot-on-a-full-disk.md): rot on a full disk is never mended
+- [stores-4](bug-stores-4-an-absent-nodes-open-files-are-collected.md): a node that is away for nine minutes loses the replaced files that it has open
+- [stores-5](bug-stores-5-a-removed-directory-is-collected-in-use.md): a removed directory that is still in use gives `ESTALE` after ten minutes
+- [stores-6](bug-stores-6-a-drain-condemns-a-waiting-append.md): a drain condemns the chunk of an append that is still waiting
+- [stress-1](bug-stress-1-lock-waiters-jam-their-shard.md): a few thousand waiters for one lock jammed their shard
 - [stress-3](bug-stress-3-a-mount-with-no-descriptors.md): a mount with no descriptors gave errors, and an old `getcwd`
-- [stress-4](bug-stress-4-read-ahead-uses-up-the-purgers.md): read-ahead on a stalled holder's files blocks other files (open)
+- [stress-4](bug-stress-4-read-ahead-uses-up-the-purgers.md): read-ahead on a stalled holder's files blocks other files
+- [syncs-3](bug-syncs-3-a-starved-stop-gives-up.md): a stop on a starved machine gives up on its pages (open)
+- [trail-1 to trail-4](bug-trail-1-a-stop-dropped-stores.md): losses around a stop and start
+- [trail-5, jobs-7](bug-trail-5-a-stop-left-old-pages.md): a clean stop left old pages and ends
+- [trail-6, trail-7](bug-trail-6-a-crash-invented-losses.md): a crash gave errors though nothing was lost
 - [upgrade-1 to upgrade-4](bug-upgrade-1-versions-went-back.md): a recovery took inodes' versions back
 - [upgrade-6, runbook-4](bug-upgrade-6-lost-names-were-on-no-list.md): lost directories were on no list
-- [upgrade-7](bug-upgrade-7-a-workstations-seeds-are-retired.md): a workstation never mounts again once its seeds are retired (open)
+- [upgrade-7](bug-upgrade-7-a-workstations-seeds-are-retired.md): a workstation never mounts again once its seeds are retired
 - [upgrade-8](bug-upgrade-8-snapshots-kept-status-at-lost.md): snapshots kept `status` at LOST, and nothing named them
-- [upgrade-9](bug-upgrade-9-finish-shuts-out-a-workstation.md): `baton upgrade finish` shuts out a mounted workstation that is cut off (open)
+- [upgrade-9](bug-upgrade-9-finish-shuts-out-a-workstation.md): `baton upgrade finish` shuts out a mounted workstation that is cut off
 - [upgrade-10](bug-upgrade-10-lost-during-a-hand-over.md): files were called lost while a survivor was handing them over
 - [user-1, holders-2, holders-3](bug-user-1-an-exit-used-up-the-error.md): `fsync` succeeded after writes were lost
 - [user-2, user-3, snapshots-1](bug-user-2-accepted-writes-are-refused-for-room.md): accepted writes were refused for lack of room
 - [user-6](bug-user-6-hard-links-escape-a-quota.md): hard links escaped a quota, and `ln` in one directory gave `EXDEV`
 - [user-4, user-7, holders-5, -7 and -8](bug-user-7-a-refused-write-harms-others.md): one program's refused write harmed others
+- [A mount's long waits showed nowhere](bug-waits-were-invisible.md)
+- [A user's requests cost a node too much](bug-what-a-user-can-cost-a-node.md)
+- [X6+](bug-x6-old-permissions-after-a-timeout.md): an `open` passed by permissions from before a `chmod`
