@@ -26,7 +26,7 @@ The next tester found that this let a hidden orphan read the locked file itself,
 A review of the departures (a model) pointed out that the [gate](a-gate-instead-of-false-sizes.md) is told who reads, even from the page cache.
 
 **Fix.** While a lost lock is open, no attributes get a lifetime. So each `read`, walk and `stat` comes to the daemon, which refuses the job's, and its listings too.
-A splice asks for none, and is refused at a [second gate](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md). The root's own attributes are exempt, for `df` and `umount`.
+A splice asks for none, and is refused at the [gate](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md). The root's own attributes are exempt, for `df` and `umount`.
 
 **Cost.** None until a lock is lost. Then every read, `stat` and step of a walk on that node is a request, until the job closes the descriptor. Each thread is looked up in `/proc` once. That was not timed.
 

@@ -8,7 +8,7 @@ Reading an empty lock file, which the manual advises as a test of the lock, gave
 **Cause.** Only `READ` checked the handle, and a call at or beyond the kernel's size sends none.
 
 **Fix.** While a file has a fenced reader its attributes get no lifetime, and a `GETATTR` for a read through that handle fails.
-`sendfile` asks for no attributes. So the job is refused at a [second gate](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md), on the files that were open at the loss.
+`sendfile` asks for no attributes. So the job is refused at the [gate](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md), which stays shut meanwhile.
 
 | Option for `sendfile` | Why not |
 |---|---|

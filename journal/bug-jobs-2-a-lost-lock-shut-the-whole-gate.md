@@ -7,12 +7,12 @@ And `cp` of the locked file gave other programs `EIO` (jobs-8).
 
 **Cause.** The fix for [holders-1](bug-holders-1-a-false-end-under-a-lost-lock.md) kept the whole gate shut. And a file with a fenced reader has no pages, which `copy_file_range` needs.
 
-**Fix.** The daemon makes a second `fanotify` group, with a mark on each file that is open for reading, and then opens the main gate (`fuse/src/ops/gate/side.rs`). The job can open no other file.
-The group is not handed over: the main gate is shut again for a reload, and after a crash, until the next daemon has made its own. It also stays shut if no group can be had.
-There `copy_file_range` of a fenced file gives `EPERM`, after which `cp` and `cat` go on with `read`.
+**jobs-8 is fixed.** `copy_file_range` of a fenced file gives `EPERM`, after which `cp` and `cat` go on with `read`. `sendfile` of it still gives others `EIO`, like a mapping of it.
 
-**What is left.** A file that was open at the loss, or at a later reload, still cannot be read under a write lease. `sendfile` of the locked file still gives others `EIO`, like a mapping of it.
+**jobs-2 is open.** A fix was built ("Keep a job that has lost a lock from reading, listing and stat"): a second `fanotify` group, with a mark on each file that was open at the loss, so that the main gate could open.
+It ended with the daemon. Another outside tester (a model) found that a reload or crash then hung the node for 60 s and lost the mount, in 3 runs of 5 (brim-1). The daemon stood in `fsnotify_destroy_group`.
+By inference, a caller at the main gate pins the second group's mark, and only the next daemon can answer it. That was the worse bug, so the group was taken out, and the whole gate is shut while any lost lock is open.
 
-**Cost.** One more of the machine's 128 groups while a lost lock is open, and a walk to each open file.
+**The fix to try:** hand the group over with the mount. Release 0.3.0 would keep it and never answer, so that must wait for level 8.
 
-**Test.** `fencing`: `holders::a_job_that_has_lost_a_lock_cannot_splice_another_file_and_its_neighbours_can_copy_and_lease` failed before.
+**Tests.** `fencing`: `holders::a_job_that_has_lost_a_lock_cannot_splice_another_file_and_its_neighbours_can_copy`, and `the_neighbours_of_a_job_that_has_lost_a_lock_can_read_under_a_write_lease`, which is expected to fail.

@@ -198,6 +198,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [admin-1, admin-3, admin-6 to admin-8](bug-admin-1-the-new-steps-still-lost-files.md): flaws in the backup and the new restore steps
 - [After a pause](bug-after-a-pause-fenced-files-were-refreshed.md): calls waited behind the refresh of fenced files (partly fixed)
 - [allowances-1 to -5](bug-allowances-1-gaps-in-the-promise-of-room.md): gaps in the promise of room
+- [brim-2 to brim-4](bug-brim-2-gaps-in-three-fixes.md): gaps in three fixes (open)
 - [connectors-2 and connectors-7](bug-connectors-2-samba-and-locked-ranges.md): Samba truncated and read locked ranges
 - [connectors-3](bug-connectors-3-a-rejoined-machine-forgot-lost-locks.md): a machine that joined again forgot its lost locks
 - [connectors-4](bug-connectors-4-du-filled-the-node.md): a user's `baton du` took gigabytes in the node

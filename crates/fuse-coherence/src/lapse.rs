@@ -18,7 +18,6 @@ use crate::{Caches, Inode, Tick, shared::table::Uses};
 #[derive(Default)]
 pub struct Doubts {
     files: Map<Ino, Doubt>,
-    side_gate: Option<u64>,
     /// When other nodes stop waiting for us. It stands until no file is doubted.
     due: Option<Time>,
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
@@ -49,23 +48,8 @@ impl Caches {
             self.doubt_open_files(|_| true);
         }
         // A lost lock is known before the next session's first window.
-        self.guard_lost_locks();
+        self.watch.borrow().keep_gate_shut(!self.client.lost_locks().is_empty());
         self.watch.borrow().renewed(until);
-    }
-
-    /// A second gate watches the files that were open when so many sessions had ended, or none does.
-    pub fn note_side_gate(&self, sessions_ended: Option<u64>) {
-        self.doubts.borrow_mut().side_gate = sessions_ended;
-        self.guard_lost_locks();
-    }
-
-    pub fn is_side_gate_up(&self) -> bool {
-        self.doubts.borrow().side_gate == Some(self.client.sessions_ended())
-    }
-
-    fn guard_lost_locks(&self) {
-        let is_needed = !self.client.lost_locks().is_empty() && !self.is_side_gate_up();
-        self.watch.borrow().keep_gate_shut(is_needed);
     }
 
     /// No leader may be refreshing these files any more. It goes on without us when the present window

@@ -11,7 +11,6 @@
 //! time, and only the door's can be checked without asking a daemon that may be stopped.
 
 use std::{
-    ffi::{CStr, CString},
     io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd},
     ptr,
@@ -93,23 +92,7 @@ impl Gate {
     }
 
     fn mark(&self, how: u32, dir: RawFd) -> io::Result<()> {
-        self.mark_at(how | libc::FAN_MARK_FILESYSTEM, dir, c".")
-    }
-
-    /// Shuts it for just one file, in a gate that is on no mount.
-    pub fn put_on_file(&self, file: BorrowedFd) -> io::Result<()> {
-        let path = CString::new(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-        let add = |how| self.mark_at(libc::FAN_MARK_ADD | how, libc::AT_FDCWD, &path);
-        // Before Linux 5.19 a mark keeps its inode in the cache.
-        add(libc::FAN_MARK_EVICTABLE).or_else(|_| add(0))
-    }
-
-    pub fn take_off_files(&self) -> io::Result<()> {
-        self.mark_at(libc::FAN_MARK_FLUSH, libc::AT_FDCWD, c"/")
-    }
-
-    fn mark_at(&self, how: u32, dir: RawFd, name: &CStr) -> io::Result<()> {
-        let event = libc::FAN_ACCESS_PERM;
+        let (how, event, name) = (how | libc::FAN_MARK_FILESYSTEM, libc::FAN_ACCESS_PERM, c".");
         // SAFETY: the name outlives the call.
         match unsafe { libc::fanotify_mark(self.as_raw_fd(), how, event, dir, name.as_ptr()) } {
             0 => Ok(()),

@@ -92,7 +92,6 @@ pub struct Filesystem {
     catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
-    side_gate: gate::SideGate,
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
@@ -153,7 +152,6 @@ impl Filesystem {
             uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,
-            side_gate: Default::default(),
             movers: Rc::default(),
             turns: turns::Turns::default(),
             open_paths: open_paths::OpenPaths::default(),

@@ -185,17 +185,24 @@ fn a_job_that_has_lost_a_lock_is_not_shown_the_end_of_an_emptied_file_after_a_re
 }
 
 #[test]
-fn a_job_that_has_lost_a_lock_cannot_splice_another_file_and_its_neighbours_can_copy_and_lease() {
+fn the_neighbours_of_a_job_that_has_lost_a_lock_can_read_under_a_write_lease() {
+    let farm = farm_with_list();
+    farm.run("echo held >mnt/1/lock");
+    let (_old, mut other) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    end_lease(&farm);
+    let lease = "python3 -c 'import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN)
+fcntl.fcntl(0, fcntl.F_SETLEASE, fcntl.F_WRLCK); assert os.read(0, 1)' <$tree/draft";
+    within(SOON, || other.can(&format!("sleep 3; {lease}")).then_some(()));
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_splice_another_file_and_its_neighbours_can_copy() {
     let farm = farm_with_list();
     farm.run("echo held >mnt/1/lock");
     let (mut old, mut other) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
     let send = "python3 -c 'import os; assert os.sendfile(os.pipe()[1], 8, 0, 1)'";
     assert!([&mut old, &mut other].into_iter().all(|job| job.can("exec 8<$tree/list")));
     end_lease(&farm);
-    let lease = "python3 -c 'import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN)
-fcntl.fcntl(0, fcntl.F_SETLEASE, fcntl.F_WRLCK); assert os.read(0, 1)' <$tree/draft";
-    // The whole gate is shut until the node has caught up.
-    within(SOON, || other.can(&format!("sleep 3; {lease}")).then_some(()));
     assert!(other.can(send) && !old.can(send));
     assert!(other.can("cp $tree/lock $tree/copy && grep -q held $tree/copy"));
     assert!(old.can(&format!("exec 9<&-; {send}")));

@@ -2,7 +2,6 @@
 //! there. Each goes on once the mount is in touch and its own file has been refreshed.
 
 mod copies;
-mod side;
 
 use std::{
     cell::Cell,
@@ -36,7 +35,6 @@ use baton_wire::{
 use futures::FutureExt;
 use tokio::io::{Interest, unix::AsyncFd};
 
-pub use self::side::SideGate;
 use super::{Filesystem, Result};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -48,8 +46,6 @@ pub struct Gatekeeper {
     /// Its thread while it does, or else 0.
     taking: Arc<AtomicU32>,
     is_up: Cell<bool>,
-    /// The supervisor has the gate too.
-    outlives_us: bool,
     /// How many calls have been taken and not answered. An attempt to take some counts as one.
     in_hand: Cell<usize>,
     /// How often calls may yet be taken, if the mount is being wound down.
@@ -73,26 +69,21 @@ impl Gatekeeper {
             (None, None) => return Ok(None),
         };
         let is_up = watch.kept(kept::DOOR).is_some();
-        Ok(Some(Self { is_up: is_up.into(), ..Self::of(gate, caches, true)? }))
-    }
-
-    fn of(gate: Gate, caches: &Caches, outlives_us: bool) -> io::Result<Self> {
         // SAFETY: the gate owns its descriptor, and never replaces it.
         let gate = unsafe { AsyncFd::register_with_interest(Arc::new(gate), Interest::READABLE)? };
         let (taking, in_hand, rounds, is_ending, ending, changed) = Default::default();
         let taker = Pool::at_most(1, "fuse-gate", caches.device.clone());
-        Ok(Self {
-            outlives_us,
+        Ok(Some(Self {
             gate,
             taker,
             taking,
-            is_up: false.into(),
+            is_up: is_up.into(),
             in_hand,
             rounds,
             is_ending,
             ending,
             changed,
-        })
+        }))
     }
 
     /// Leaves further calls in the queue, where a successor finds them, but for so many rounds.
@@ -139,9 +130,7 @@ impl Gatekeeper {
 
     fn count(&self, caches: &Caches, in_hand: usize) {
         self.in_hand.set(in_hand);
-        if self.outlives_us {
-            caches.watch.borrow().has_waiters_in_hand(in_hand > 0);
-        }
+        caches.watch.borrow().has_waiters_in_hand(in_hand > 0);
         self.changed.notify();
     }
 
@@ -157,7 +146,6 @@ impl Filesystem {
         if !keeper.is_up.get() {
             self.put_up_gate(keeper).await?;
         }
-        let _side = self.host().spawn_owned(self.clone().keep_side_gate());
         let _watch = self.host().spawn_owned(self.caches.clone().put_off_suspends());
         loop {
             for waiter in keeper.next_waiters(&self.caches).await? {
@@ -233,15 +221,8 @@ impl Filesystem {
 
     /// Serves the `open` and `close` that go with taking a call, which must wait for nothing.
     pub fn answer_taker(&self, request: &Request, op: &Op) -> bool {
-        let side = self.side_gate.keeper.borrow();
         match op {
-            Op::Open(_)
-                if self
-                    .gatekeeper
-                    .iter()
-                    .chain(side.as_deref())
-                    .any(|it| it.is_taker(request.pid)) =>
-            {
+            Op::Open(_) if self.gatekeeper.iter().any(|it| it.is_taker(request.pid)) => {
                 Gate::answer_open(&self.caches.device, request.unique);
             }
             Op::Flush(FlushIn { handle: gate::HANDLE, .. })

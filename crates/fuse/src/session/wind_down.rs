@@ -99,7 +99,6 @@ impl Session {
             || filesystem.has_unconfirmed_records()
             || filesystem.holders.is_inspecting()
             || !filesystem.gatekeeper.iter().all(Gatekeeper::is_idle)
-            || !filesystem.is_side_gate_idle()
         {
             Some("some calls have not finished")
         } else if filesystem.caches().has_helpers_at_work() {
@@ -125,7 +124,6 @@ impl Session {
 impl Server {
     fn take_from_gate(&self, rounds: Option<usize>) {
         self.filesystem.gatekeeper.iter().for_each(|keeper| keeper.take_only(rounds));
-        self.filesystem.wind_side_gate_down(rounds.is_some());
     }
 
     /// Whether the caller may have a lock of the kernel's that one of our threads wants.

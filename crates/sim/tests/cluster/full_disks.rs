@@ -51,6 +51,13 @@ fn many_programs_at_once_can_empty_a_cluster_that_is_full_of_small_files() {
 }
 
 #[test]
+fn no_unlink_is_refused_as_a_full_cluster_is_emptied() {
+    play_once(1, async |s| {
+        empty_and_save(s, fill_with_small_files(s).await).await;
+    });
+}
+
+#[test]
 fn longer_names_do_not_stop_a_full_cluster() {
     play_once(0, async |s| {
         let listings = fill_with_small_files(s).await;
