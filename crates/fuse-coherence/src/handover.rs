@@ -102,7 +102,11 @@ impl Caches {
             victims: self.victims.borrow().clone(),
             retries: self.retries.borrow().clone(),
             callers: self.callers.borrow().clone(),
-            sure_until: self.sure_until().0,
+            sure_until: if self.host.level().get() >= baton_wire::Level(8) {
+                self.sure_until().0
+            } else {
+                0
+            },
         }
     }
 

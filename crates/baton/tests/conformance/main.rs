@@ -11,6 +11,7 @@ const SETTINGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance")
 
 /// Runs one fsx for each seed, side by side, each on its own file and spread over the mounts.
 /// The odd ones leave mapped pages dirty instead of syncing them.
+/// Success is noted in a file, since bash forgets a job's status once its pid has been used again.
 fn fsx(cluster: &Cluster, seeds: impl Iterator<Item = u64>, operations_each: u32) {
     let seeds = seeds.map(|seed| seed.to_string()).collect::<Vec<_>>().join(" ");
     cluster.sh(&format!(
@@ -18,11 +19,11 @@ fn fsx(cluster: &Cluster, seeds: impl Iterator<Item = u64>, operations_each: u32
          echo 'nomsyncafterwrite = true' | cat - 0.toml >1.toml
          for seed in {seeds}; do
            fsx -f $((seed % 2)).toml -N {operations_each} -S $seed -P . \\
-             mnt/$((seed % 5))/fsx-$seed >fsx-$seed.log 2>&1 &
-           runs[seed]=$!
+             mnt/$((seed % 5))/fsx-$seed >fsx-$seed.log 2>&1 && touch fsx-$seed.passed &
          done
+         wait
          for seed in {seeds}; do
-           wait ${{runs[seed]}} || {{ tail -n 50 fsx-$seed.log; exit 1; }}
+           [ -e fsx-$seed.passed ] || {{ tail -n 50 fsx-$seed.log; exit 1; }}
            cmp mnt/$((seed % 5))/fsx-$seed mnt/$(((seed + 1) % 5))/fsx-$seed
          done"
     ));
