@@ -12,3 +12,5 @@ Kill and restart node 1's daemon three times, about 12 s apart. With no crash, a
 **Fix.** The ledger has the threads that have been sent back. After a crash the supervisor fails such a thread's request with `EIO`, if its stack shows a rename or an `rmdir`. That costs a slot in shared memory for each.
 
 **Test.** `restart`: `crashes::a_move_that_is_under_way_at_a_crash_succeeds_or_gives_eio`, which failed before.
+
+**It is still open.** With that fix, the test passed on Linux 7.3, but three movers got `ESTALE` on an emulated 6.18 with one processor. That was not traced, and the test is expected to fail again.
