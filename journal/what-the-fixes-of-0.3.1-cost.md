@@ -20,3 +20,18 @@ These loads run as root, with no quota, and remove no directory. So they do not 
 - Near a quota, or after a second's rest under one, a write that grows a file is a commit ([user-2](bug-user-2-accepted-writes-are-refused-for-room.md)).
 - Samba reads past the page cache, with one more query each time ([connectors-2](bug-connectors-2-samba-and-locked-ranges.md)).
 - Every read on a node asks the daemon while a lost lock is open there ([holders-1](bug-holders-1-a-false-end-under-a-lost-lock.md)).
+
+## With the fixes for locks, disks and the departures
+
+The same method, at "Take the second gate out". No run had an error or a wrong answer.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `shot`, flat out, tasks a second | 72, 81, 127 | 117, 81, 79 |
+| `shot`, paced, median ms | 72, 56, 62 | 68, 63, 66 |
+| `shot`, paced, p99 ms | 262, 93, 93 | 112, 98, 95 |
+| `append`, a second | 3,100, 3,424, 3,174 | 2,257, 2,306, 2,210 |
+| `stream`, MB/s written | 353, 366, 370 | 390, 365, 360 |
+| `stream`, MB/s read | 1,175, 2,478, 2,323 | 1,678, 2,466, 1,764 |
+
+Appends are 29% slower. The likely cause is that each now settles while another node appends (X12); that was not timed alone. The rest is within the noise, which is wide.
