@@ -207,6 +207,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [connectors-8, programs-1, programs-4](bug-connectors-8-cp-mixed-files.md): `baton cp` mixed files, and `baton rm` ignored a slash
 - [Container](bug-container-a-read-only-view-became-writable.md): a read-only container got a writable tree
 - [core-1, core-2](bug-core-1-a-council-of-two-could-not-restart.md): a recovery that had stopped half way could not be finished
+- [Crossed](bug-crossed-renames-hung.md): renames and an unlink on two nodes hung for over a minute (open)
 - [data-3](bug-data-3-a-ring-write-inside-a-file.md): an `io_uring` write in the middle of a file gives `ESTALE`
 - [holders-1](bug-holders-1-a-false-end-under-a-lost-lock.md): a reader that had lost its lock got a false end of file
 - [holders-6](bug-holders-6-a-timer-loses-a-waiters-place.md): a program with an interval timer never got a busy lock
