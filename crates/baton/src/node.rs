@@ -1,5 +1,6 @@
 //! `baton node`: the one process that each machine runs.
 
+mod company;
 pub mod control;
 mod ending;
 mod port;

@@ -155,11 +155,13 @@ impl Caches {
     }
 
     /// Mapped pages would stay readable after the unmount, and `sendfile` would go on reporting the last
-    /// end that it knew. True if neither is left.
-    pub async fn purge_last_pages(self: &Rc<Self>) -> bool {
+    /// end that it knew. True if neither is left. It calls `tell` after each step.
+    pub async fn purge_last_pages(self: &Rc<Self>, tell: impl Fn()) -> bool {
         let purges = self.purge_open_files(|_, _| true).into_iter().map(async |ino| {
             self.purged(ino).await;
+            tell();
             self.page_threads.run(move |device| device.poison(ino)).await;
+            tell();
         });
         join_all(purges).await;
         // Newer kernels purge nothing for a connection that has been aborted.

@@ -66,7 +66,7 @@ impl Owner {
 }
 
 /// Fails every call on the mount at this path, if there is one, and ends its pages.
-fn end(path: &Path) -> io::Result<()> {
+pub fn end(path: &Path) -> io::Result<()> {
     // A search that is held up outlasts the mount. Until it ends, the number must stay that mount's.
     let pin = Arc::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
     let Some(dead) = mount::connection_at(path)? else { return Ok(()) };

@@ -22,6 +22,7 @@
 mod barrier;
 mod crash;
 mod dead_mounts;
+mod deadline;
 mod debts;
 mod descent;
 mod follow;

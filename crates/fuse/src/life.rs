@@ -1,6 +1,7 @@
 //! How a daemon's mount begins, afresh or from its predecessor, and how it ends.
 
 use std::{
+    cell::Cell,
     io,
     path::{Path, PathBuf},
     rc::Rc,
@@ -21,7 +22,9 @@ use baton_fuse_sys::{
     connection::Connection, gate::Gate, init::Features, mount, restrictions::Restrictions, symbols,
 };
 use baton_host::{Either, Host, race};
-use baton_wire::{Errno, Ino, Level, fs::SetAttr, timing::PATIENCE};
+use baton_wire::{
+    Call, Errno, Ino, Level, Role, activity::IsStopping, fs::SetAttr, timing::PATIENCE,
+};
 use futures::{
     FutureExt, StreamExt,
     channel::{
@@ -33,6 +36,7 @@ use rustix::process::{getegid, geteuid};
 
 use crate::{
     dead_mounts::{self, Estate, Owner},
+    deadline::Deadline,
     debts::Debts,
     descent,
     handover::Handover,
@@ -51,7 +55,6 @@ const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
 const BIRTHS_LIMIT: Duration = Duration::from_secs(1);
 const LOOK_LIMIT: Duration = Duration::from_secs(1);
 const GATE_LIMIT: Duration = Duration::from_secs(2);
-const BUSY_PURGE_LIMIT: Duration = Duration::from_millis(200);
 const SAVE_POLL: Duration = Duration::from_millis(10);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
@@ -99,7 +102,9 @@ pub enum Order {
     /// Leave the mount with the supervisor. After `Ok` the process must end, or `exec`; after an
     /// error the mount goes on as before.
     HandOver(Sender<io::Result<()>>),
-    /// Save what is buffered, unmount, and end the session. The process must end.
+    /// Tell the other nodes that ask that this one is stopping.
+    ExpectStop(Sender<io::Result<()>>),
+    /// Save what is buffered, unmount, and end the session. The process must end, also after an error.
     Stop(Sender<io::Result<()>>),
     /// Serve no more calls, and drop the pages of open files. The process must unmount and end.
     Quit(Sender<io::Result<()>>),
@@ -137,7 +142,7 @@ pub async fn serve(
         None if only_inherit => return Err(io::Error::other("the mount has gone")),
         None => match race(makings.prepare(), await_ending(&mut orders)).await {
             Either::Left(()) => makings.mount_afresh().await?,
-            Either::Right(done) => halt(done),
+            Either::Right(done) => halt(done, Ok(())),
         },
     };
     let snapshots = match snapshots {
@@ -192,7 +197,7 @@ fn new_gate(is_trial: bool) -> io::Result<Option<Gate>> {
 async fn await_ending(orders: &mut Receiver<Order>) -> Sender<io::Result<()>> {
     loop {
         match next(orders).await {
-            Order::Ping(done) => drop(done.send(Ok(()))),
+            Order::Ping(done) | Order::ExpectStop(done) => drop(done.send(Ok(()))),
             Order::HandOver(done) | Order::Stop(done) | Order::Quit(done) => return done,
         }
     }
@@ -206,8 +211,8 @@ async fn next(orders: &mut Receiver<Order>) -> Order {
 }
 
 /// Blocks the role's thread for good, so that none of its tasks can act on what it has given up.
-fn halt(done: Sender<io::Result<()>>) -> ! {
-    let _ = done.send(Ok(()));
+fn halt(done: Sender<io::Result<()>>, outcome: io::Result<()>) -> ! {
+    let _ = done.send(outcome);
     loop {
         thread::park();
     }
@@ -359,6 +364,11 @@ impl Mount {
         let keeping = self.filesystem.clone().keep_gate().map(|ended| drop(failure.send(ended)));
         let _keeping = host.spawn_owned(keeping);
         let mut has_failed = has_failed.map(|ended| ended.unwrap_or(Ok(())));
+        let is_stopping = Rc::new(Cell::new(false));
+        let answer = is_stopping.clone();
+        self.client.rpc().serve(move |_, IsStopping| std::future::ready(answer.get()));
+        self.client.rpc().restrict(IsStopping::METHOD, &[Role::Admin]);
+        let mut outcome = Ok(());
         let done = loop {
             let serving = race(self.session.run(), &mut has_failed).map(Either::into_inner);
             match race(serving, next(&mut orders)).await {
@@ -380,8 +390,12 @@ impl Mount {
                         let _ = done.send(Err(error));
                     }
                 },
+                Either::Right(Order::ExpectStop(done)) => {
+                    is_stopping.set(true);
+                    let _ = done.send(Ok(()));
+                }
                 Either::Right(Order::Stop(done)) => {
-                    self.stop().await;
+                    outcome = self.stop().await;
                     self.filesystem.leave_debts();
                     break done;
                 }
@@ -394,7 +408,7 @@ impl Mount {
             }
         };
         drop(snapshots);
-        halt(done)
+        halt(done, outcome)
     }
 
     async fn hand_over(&mut self) -> io::Result<()> {
@@ -437,15 +451,13 @@ impl Mount {
 
     /// The locks go last: until the unmount, programs may believe that they hold them. If any
     /// does, the dead mount is left in place, so that the next daemon knows whom to refuse.
-    async fn stop(&mut self) {
+    async fn stop(&mut self) -> io::Result<()> {
+        let losses = self.client.losses().0;
         self.save_births().await;
         let looked = self.caches.host.timeout(LOOK_LIMIT, self.filesystem.look_for_report());
         race(self.session.run(), looked).await;
         self.filesystem.refuse_stores();
         let wound_down = self.session.wind_down(PATIENCE).await;
-        if wound_down.is_ok() {
-            self.filesystem.note_stores_saved();
-        }
         self.filesystem.write_off_pages();
         let is_poisoned = self.purge_last_pages(wound_down.is_ok()).await;
         let emptied = self.caches.host.timeout(GATE_LIMIT, self.filesystem.empty_gate(is_poisoned));
@@ -456,33 +468,56 @@ impl Mount {
         }
         let must_stay = geteuid().is_root() && holders.are_any(&self.client);
         let end = if must_stay { mount::abort } else { mount::unmount };
+        if !is_poisoned && let Err(error) = dead_mounts::end(&self.mountpoint) {
+            tracing::warn!(%error, "cannot end the programs that still map this mount's files");
+        }
         let ended = end(&self.mountpoint);
+        let mut is_saved = true;
         if let Err(error) = &wound_down {
-            match self.save_last_writes().await {
-                true => tracing::warn!(%error, "stopping all the same"),
-                false => {
-                    tracing::warn!(%error, "stopping all the same; writes that were not synced may be lost")
-                }
-            }
-        } else {
+            tracing::warn!(%error, "stopping all the same");
+            is_saved = self.save_last_writes().await;
+        }
+        is_saved &= self.client.losses().0 == losses;
+        if is_saved {
             self.client.disown_all().await;
         }
         match ended {
             Ok(()) => self.leave(wound_down.is_ok()).await,
             Err(error) => tracing::warn!(%error, "leaving the session to run out"),
         }
+        match (is_saved, is_poisoned) {
+            (false, _) => Err(io::Error::other("writes that were not synced may be lost")),
+            (_, false) => Err(io::Error::other("the kernel has not dropped the mount's pages")),
+            _ => Ok(()),
+        }
     }
 
     /// True if no page and no end is left. Unless the mount `is_idle`, a call that is stuck may have a page locked.
     async fn purge_last_pages(&mut self, is_idle: bool) -> bool {
-        let limit = if is_idle { PATIENCE } else { BUSY_PURGE_LIMIT };
-        let purged = self.caches.host.timeout(limit, self.caches.purge_last_pages());
-        matches!(race(self.session.serve_only_gate(), purged).await, Either::Right(Ok(true)))
+        if !is_idle {
+            // Such calls then come again, and are failed. Otherwise they end by their own patience.
+            let _older_kernels_cannot = self.caches.device.resend();
+        }
+        let (host, steps) = (&self.caches.host, Cell::new(0));
+        let is_stuck = async {
+            let mut deadline = Deadline::new(PATIENCE, host.now(), 0);
+            while !deadline.has_passed(host.now(), steps.get()) {
+                host.sleep(SAVE_POLL).await;
+            }
+        };
+        let purged = race(self.caches.purge_last_pages(|| steps.update(|it| it + 1)), is_stuck);
+        matches!(
+            race(self.session.serve_only_gate(), purged).await,
+            Either::Right(Either::Left(true))
+        )
     }
 
     /// Once the mount has ended, no more can come. False if the cluster has not confirmed them all.
     async fn save_last_writes(&self) -> bool {
         let (host, client) = (&self.caches.host, &self.client);
+        if !client.save_all() && client.await_commits().await.is_err() {
+            return false;
+        }
         let give_up = host.now() + PATIENCE;
         while !client.save_all() {
             if !client.is_renewing() || host.now() > give_up {

@@ -108,6 +108,8 @@ pub struct Filesystem {
     /// How many of the client's losses a `syncfs` is known to have reported.
     losses_seen: Cell<Option<u64>>,
     stores: Cell<debts::Stores>,
+    /// How many write-backs have been taken during a purge of their file.
+    pub purged_stores: Cell<u64>,
     pub births: births::Births,
     pub holders: Holders,
 }
@@ -163,6 +165,7 @@ impl Filesystem {
             debts: debts.into(),
             losses_seen: Cell::new(None),
             stores: Cell::default(),
+            purged_stores: Cell::default(),
             births,
             holders,
         })

@@ -55,11 +55,12 @@ impl Session {
     }
 
     /// Serves only the thread that takes calls from the gate. Any other answer could bring a page or a size back.
-    /// Reads and writes fail now, as they would at the end of the mount, since a purge waits for their pages.
+    /// Reads, writes and truncations fail now, as they would at the end of the mount, since a purge waits for them.
     pub async fn serve_only_gate(&mut self) -> io::Result<()> {
         let filesystem = &self.server.filesystem;
         let dispose = |message: &[u8]| match request::decode(message) {
-            Some((request, Op::Read(_) | Op::Write(..))) => {
+            Some((request, op)) if Barriers::is_trip(&request, &op) => {}
+            Some((request, Op::Read(_) | Op::Write(..) | Op::SetAttr(_))) => {
                 filesystem.caches().device.fail(request.unique, Errno(libc::ENOTCONN));
             }
             Some((request, op)) => _ = filesystem.answer_taker(&request, &op),

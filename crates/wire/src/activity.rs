@@ -16,6 +16,16 @@ pub const BUCKETS: usize = 23;
 pub struct GetActivity;
 call!(710, Mount, GetActivity => Option<Activity>);
 
+/// Whether the mount's node has been told to stop, and so needs the cluster for its last writes. Only a
+/// storage node may ask.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IsStopping;
+call!(719, Mount, IsStopping => bool);
+
+impl IsStopping {
+    pub const LEVEL: Level = Level(8);
+}
+
 /// Totals since the mount was made. What the kernel answers from its own caches is not seen.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Activity {

@@ -13,7 +13,7 @@ use baton_wire::{
 #[test]
 fn fuzz_messages() {
     fuzz(&[zeros()], 5_000, |bytes| {
-        calls!(bytes => activity::GetActivity, activity::GetWaits,
+        calls!(bytes => activity::GetActivity, activity::GetWaits, activity::IsStopping,
             admin::GetStatus, admin::GetMap, admin::SetStanding,
             admin::Evict, admin::Invite, admin::InviteLimited, admin::SetRebuildCap, admin::WriteOff);
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);

@@ -11,6 +11,7 @@ fn golden_public_messages() {
     let calls = calls![
         activity::GetActivity,
         activity::GetWaits,
+        activity::IsStopping,
         admin::GetStatus,
         admin::GetMap,
         admin::FinishUpgrade,

@@ -30,6 +30,7 @@ use nix::sys::signal::Signal;
 use tokio::sync::watch;
 
 use super::{
+    company,
     control::{self, Answerer, Request},
     port, signals,
     successor::{self, Consent},
@@ -150,8 +151,13 @@ impl Node {
     }
 
     async fn stop(&self) -> Result<()> {
-        self.resign().await;
-        Ok(self.order(Order::Stop).await?)
+        let began = self.rpc.host().now();
+        join(self.order(Order::ExpectStop), self.resign()).await.0?;
+        let stopped = self.order(Order::Stop).await;
+        if self.stores {
+            company::await_stopping_mounts(&self.admin, began).await;
+        }
+        Ok(stopped?)
     }
 
     /// Newer kernels drop no page once the connection has ended, so the supervisor would be too late.

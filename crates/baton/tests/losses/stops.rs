@@ -90,3 +90,50 @@ assert os.read(other, 3) == b"new"
 END"#,
     );
 }
+
+/// Under a lock each page takes a commit of its own, so these take far longer than a call's patience.
+#[test]
+fn a_stop_goes_on_for_as_long_as_stores_are_being_saved() {
+    Farm::up().run(
+        r#"head -c $((120 * 4096)) /dev/zero >mnt/1/canvas
+        python3 - $(cat pid/node-0.pid) <<'END'
+import fcntl, mmap, os, select, signal, subprocess, sys
+subprocess.run("baton dev delay . --round-trip-ms 50".split(), check=True)
+fd = os.open("mnt/0/canvas", os.O_RDWR)
+fcntl.flock(fd, fcntl.LOCK_EX)
+canvas = mmap.mmap(fd, 0)
+canvas[::4096] = b"x" * 120
+daemon = os.pidfd_open(int(sys.argv[1]))
+signal.pidfd_send_signal(daemon, signal.SIGTERM)
+assert select.select([daemon], [], [], 200)[0]
+os._exit(0)
+END
+        saved=$(tr -cd x <mnt/1/canvas | wc -c)
+        [ $saved = 120 ] || { echo "only $saved pages were saved" >&2; false; }"#,
+    );
+}
+
+/// Those with nothing to save would otherwise be gone at once, and the majority with them.
+#[test]
+fn nodes_that_are_stopped_together_save_every_write() {
+    Farm::up().run(
+        r#"head -c 24M /dev/urandom >frame
+        python3 - $(cat pid/node-*.pid) <<'END'
+import mmap, os, select, signal, sys
+frame, daemons = open("frame", "rb").read(), [os.pidfd_open(int(it)) for it in sys.argv[1:]]
+mapped, written = [os.open(f"mnt/{it}", os.O_RDWR | os.O_CREAT) for it in ["0/mapped", "1/written"]]
+os.ftruncate(mapped, len(frame))
+canvas = mmap.mmap(mapped, 0)
+canvas[:] = frame
+for at in range(0, len(frame), 1 << 19):
+    os.write(written, frame[at:][: 1 << 19])
+for daemon in daemons:
+    signal.pidfd_send_signal(daemon, signal.SIGTERM)
+assert all(select.select([it], [], [], 120)[0] for it in daemons)
+os._exit(0)
+END
+        baton dev up .
+        cmp frame mnt/2/written
+        cmp frame mnt/2/mapped"#,
+    );
+}

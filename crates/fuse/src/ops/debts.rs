@@ -83,9 +83,11 @@ impl Filesystem {
         self.stores.set(Stores::Refused);
     }
 
-    /// Call it once the wind-down after that has succeeded.
-    pub fn note_stores_saved(&self) {
-        self.stores.set(Stores::AllSaved);
+    /// Call it once a wind-down has had every page yielded. Only in a stop can none have been filled again.
+    pub fn note_pages_yielded(&self) {
+        if self.stores.get() == Stores::Refused {
+            self.stores.set(Stores::AllSaved);
+        }
     }
 
     pub(super) fn check_stores_can_be_saved(&self, ino: Ino) -> Result {

@@ -50,6 +50,8 @@ impl Filesystem {
         let saved = self.caches.transfer(ino, patch).await;
         self.caches.with_inode(ino, |it| it.write_backs = it.write_backs.saturating_sub(1));
         saved?;
+        let is_purged = self.caches.with_inode(ino, |inode| inode.purging > 0) == Some(true);
+        self.purged_stores.update(|count| count + u64::from(is_purged));
         self.caches.raise_stake(ino, Stake::Writes);
         self.note_debt(ino);
         if self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true) {

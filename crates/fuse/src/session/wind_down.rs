@@ -18,7 +18,7 @@ use baton_wire::Ino;
 use bytes::Bytes;
 
 use super::{Server, Session};
-use crate::{barrier::Barriers, ops::Gatekeeper};
+use crate::{barrier::Barriers, deadline::Deadline, ops::Gatekeeper};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// How long requests stay parked while one of our threads may be waiting for them.
@@ -32,18 +32,25 @@ const PARKED_AT_MOST: Duration = Duration::from_secs(12);
 
 impl Session {
     /// After `Ok`, and until the next await, the kernel has no lifetimes, every write is saved, and
-    /// only the [`Self::unanswered`] requests are open.
+    /// only the [`Self::unanswered`] requests are open. The `limit` counts from when a purge last saved a store.
     pub async fn wind_down(&mut self, limit: Duration) -> io::Result<()> {
         let filesystem = self.server.filesystem.clone();
         let (host, client) = (filesystem.host(), filesystem.client());
-        let give_up = host.now() + limit;
+        let mut saved = filesystem.purged_stores.get();
+        let mut deadline = Deadline::new(limit, host.now(), saved);
         let unmounted = |ended: io::Result<()>| ended.and(Err(io::Error::other("it is unmounted")));
         let too_long = |what| Err(io::Error::other(format!("after {limit:?}, {what}")));
 
-        match race(self.run(), host.timeout(limit, client.stop_caching())).await {
+        let is_stuck = async {
+            while !deadline.has_passed(host.now(), saved) {
+                host.sleep(PARKED_BRIEFLY).await;
+                saved = filesystem.purged_stores.get();
+            }
+        };
+        match race(self.run(), race(client.stop_caching(), is_stuck)).await {
             Either::Left(ended) => return unmounted(ended),
-            Either::Right(Err(_)) => return too_long("the kernel has not dropped its caches"),
-            Either::Right(Ok(())) => {}
+            Either::Right(Either::Left(())) => filesystem.note_pages_yielded(),
+            Either::Right(_) => return too_long("the kernel has not dropped its caches"),
         }
         let [mut parked_at, mut sifted_at, mut moved_at] = [host.now(); 3];
         let mut unfinished = 0;
@@ -54,7 +61,7 @@ impl Session {
                 return unmounted(ended);
             }
             let Some(obstacle) = self.obstacle() else { return Ok(()) };
-            if host.now() > give_up {
+            if deadline.has_passed(host.now(), saved) {
                 return too_long(obstacle);
             }
             let is_needed = filesystem.caches().has_helpers_at_work();
