@@ -12,7 +12,7 @@ latest takes its place. So any session is released within two settlings of its f
 
 **Cost.** The record has changed, which is one reason for disk format 3.
 
-**A second cause: its shards kept going back to it.** Beside such a node, the [outside check](../docs/promises.md) still saw calls wait for 4 to 24 s. A node that is back within 2 s
+**A second cause: its shards kept going back to it.** Beside such a node, the [outside check](../docs/checker.md) still saw calls wait for 4 to 24 s. A node that is back within 2 s
 never counts as silent, so it stayed the preferred leader of its shards, and was handed them in each life. Each death then stalled them until its mount's window had ended.
 In the simulator, with a restart every second, a rename of a file that the node never touched was stalled for 30 s of 40, and one write under a lock waited 33 s, until the restarts ended.
 

@@ -6,7 +6,7 @@ called where it must be. The simulator models lost writes, but only as we imagin
 **Set-up.** Seven virtual machines with four cores each, Linux 7.3, founded with `baton init` and `baton join`. A power cut
 kills every process and drops whatever was not synced in the data directory. Each machine ran `baton check record` and
 `baton bench render --quick --rate 5` throughout. Clocks were taken to agree within 50 ms, so a staleness shorter than 100 ms
-cannot show here; the checker on one machine covers that. The commands are in [docs/promises.md](../docs/promises.md).
+cannot show here; the checker on one machine covers that. The commands are in [docs/checker.md](../docs/promises.md).
 
 **First run**, 250 s, 404,067 calls. Every promise was kept, and `baton fsck` found nothing afterwards.
 

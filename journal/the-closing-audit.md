@@ -71,3 +71,20 @@ stayed at 0.2 s: only the mounts at the ends of the cut were slow. They were giv
 directory's lock, among names that all nodes were moving between directories on different shards. Such a transaction starts again whenever it meets another, or a shard is out of reach. On a starved machine that took
 up to 2 s with no fault at all, and a death adds its window. Under a flapping link it can meet each outage in turn, and the longest ended only when the flapping did. None failed. We inferred this
 from the histories and the code, and did not instrument it.
+
+## The waits in the closing check
+
+Seven virtual machines with three cores each, on commit `263cf01`: two runs, 19 minutes, 50 faults and 3.4 million calls. No answer was wrong, nothing was lost, and `fsck` was clean.
+
+| Fault | The victims' files | Other files | The victims' own calls |
+|---|---|---|---|
+| Power cut of one node (5 times) | 6.3 to 10.7 | 2.2 to 3.4 | |
+| Of two, at once or 6 s apart (6) | 10.3 to 17.2 | 2.1 to 3.8 | |
+| Of all seven (3) | serving 2.8 to 2.9 s after they were started | | |
+| Two killed, or wiped (5) | 3.7 to 9.3 | 2.0 to 3.5 | |
+| One or two cut off, in both directions or one (10) | 10.3 to 11.6 | 2.1 to 3.4 | 11.7 to 16.9, and once **32.9** |
+| One or two paused past the lease (6) | 10.1 to 11.0 | 2.1 to 3.1 | |
+| One paused for 3 or 4 s; no error (3) | 3.1 to 4.3 | 2.0 to 3.0 | 3.0 to 4.0 |
+| A cut link, a slow disk, a reload or a restart; no error (12) | 1.0 to 2.7 | 0.3 to 2.4 | 0.6 to 2.7 |
+
+The 32.9 s was a stall of [a file that was read and resized at once](bug-w1-stall-of-a-file-that-is-resized.md). It lasted through the next two faults, a restart and a pause of another node, whose rows leave it out.

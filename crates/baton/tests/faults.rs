@@ -1,6 +1,6 @@
 //! Every fault scenario of `baton check`, on real mounts and under load.
 //!
-//! `docs/promises.md` says which promise each one aims at. A failure prints its seed and its evidence,
+//! `docs/checker.md` says which promise each one aims at. A failure prints its seed and its evidence,
 //! and leaves its logs and histories behind.
 //!
 //! `scripts/test` gives each trial eight cores. Fewer would test the machine, not the file system, so

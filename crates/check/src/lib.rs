@@ -1,4 +1,4 @@
-//! `baton check`: a black-box test of the promises in `docs/promises.md`.
+//! `baton check`: a black-box test of the promises in `docs/checker.md`.
 //!
 //! It was written from the promises alone, and shares no code with the file system. Three parts meet
 //! only through [`history`] files: [`record`] runs programs on one mount and writes down what they
