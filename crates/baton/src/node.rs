@@ -175,7 +175,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 supervisor,
                 deposited,
                 only_inherit: is_stand_in,
-                expects_umount: args.settings.mount.is_some(),
+                expects_umount: args.settings.mount.is_some()
+                    || machine.identity().node.is_transient(),
                 caches_lists: config.cache_acls || args.cache_acls,
             })
         });

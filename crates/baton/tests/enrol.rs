@@ -96,7 +96,12 @@ fn transient_mounts_come_and_go_on_one_invitation_until_it_is_revoked() {
         echo >go; wait $job
         grep rendered 6/mnt/frame
 
-        # Nor does it forget the writes that it has lost.
+        # Unmounting is another way to leave.
+        await umount -i 6/mnt; wait $leaver
+        test -z "$(listed)"
+        come 6; start 6; leaver=$!; await grep rendered 6/mnt/frame
+
+        # It does not forget the writes that it has lost.
         python3 -c 'import os, sys; os.write(1, b"lost"); os.kill(int(sys.argv[1]), 3); os.read(0, 1)' $leaver \
             <>go >6/mnt/log & job=$!
         wait $leaver || true; echo >go; wait $job
