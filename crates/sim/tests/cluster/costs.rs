@@ -381,14 +381,22 @@ fn mounts_that_keep_to_their_own_names_in_a_busy_directory_recall_nothing_from_e
 
 #[test]
 fn a_stat_of_a_directory_is_not_starved_by_a_stream_of_renames_in_it() {
+    stat_beside_renames(3 * HOP / 2);
+}
+
+#[test]
+fn a_stat_of_a_directory_is_not_starved_by_renames_that_come_in_step() {
+    stat_beside_renames(Duration::ZERO);
+}
+
+fn stat_beside_renames(stagger: Duration) {
     play(async |stage| {
         let dir = busy_directory(stage).await;
         let mounts = Vec::from_iter((0..24).map(|_| stage.mount(stage.add(None))));
         stage.world.sleep(SECOND).await;
         stage.world.set_weather(Weather { delay: HOP..2 * HOP, ..Weather::default() });
         let churn = async |(place, mount)| {
-            // In step, they would all pause together.
-            stage.world.sleep(place as u32 * 3 * HOP / 2).await;
+            stage.world.sleep(place as u32 * stagger).await;
             for number in 0.. {
                 pass_a_file_through(mount, dir, format!("{place}-{number}")).await;
             }
