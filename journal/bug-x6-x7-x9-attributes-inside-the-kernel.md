@@ -53,11 +53,26 @@ For this flag `fuse_update_get_attr` copies the inode's fields whatever their ag
 
 **Cost.** A recall of a file waits for its name's eviction. A file that changes too often for a token is looked up at each use, which asks its shard once more.
 
-**Left.** A call through a descriptor has no name to look up. An open file is [refreshed](bug-k3-old-size-and-pages.md) when its content changes, but not for a new mode or link count, and an `O_PATH` descriptor never is.
+**Left.** A call through a descriptor has no name to look up. An open file is [refreshed](bug-k3-old-size-and-pages.md) when its content changes, but not for a new mode or link count.
 Directories are left too, since a busy one would be looked up in every walk, and so are the times after this node's own write. No notification sets a time or lowers a size, and none makes that call fail.
 So through a descriptor on a node that is stopped or cut off it cannot be right, unless every writer waits for that node, which would break promise 5.
 
 We tried having each `close` push the attributes to the mounts that have had the file lately, as [a `chown` does](bug-p7c-new-owner-is-refused.md). The test below then passed. But the leader cannot tell who holds
 an `O_PATH` descriptor: it misses one that has been idle for 30 s, and makes every `close` of a shared manifest wait for all 400 mounts, stopped ones too. So it was not kept.
 
-**Tests.** The two `statx_without_sync_*` in `coherence/evictions.rs`. The second, with a descriptor, is expected to fail.
+### The size through `O_PATH`
+
+The leader cannot tell who holds such a descriptor, but a mount can: each holder has a reference to one of the inode's names, and an eBPF program adds those up (`fuse-sys/src/witness/paths.rs`).
+A mount looks whenever it would tell the leader that a file is closed. If the file is held, the mount stays a watcher, and the writer's `close` waits for its refresh (`client/src/paths.rs`).
+
+| Option | Outcome |
+|---|---|
+| Watch every file that the kernel has | Each `close` of a manifest would again wait for 400 mounts. Not built. |
+| Ask the kernel to prune the inode, and see whether it stays | It needs Linux 6.18, and another node's `chmod` would cost the file's pages. Not built. |
+| **Count the references** | It changes nothing in the kernel, and only a file that is held costs a message. |
+
+**Cost,** not timed. The recall or refresh of a closed file that the kernel has takes three more system calls, on another thread. After a change of leader each such file of that shard takes them too, in the background.
+
+**Left.** Nobody waits for that last look, or for the one that follows an idle token's return. And an `open` whose lookup was answered before the change can take its reference after the look.
+
+**Tests.** The `statx_without_sync_*` in `coherence/evictions.rs`. `shows_a_size_that_another_mount_has_saved` failed before. The one with a stopped daemon is expected to fail.

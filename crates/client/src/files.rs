@@ -61,6 +61,7 @@ pub(crate) struct File {
     pub(crate) handles: Cell<usize>,
     /// Each open that is under way has a clone.
     opening: Rc<()>,
+    pub(crate) is_held_by_path: Cell<bool>,
     pub(crate) closing: Cell<Closing>,
     /// The content's version when a handle was last opened with no other beside it.
     pub(crate) first_opened_at: Cell<u64>,
@@ -333,6 +334,7 @@ impl Client {
             ino,
             handles: Cell::default(),
             opening: Rc::default(),
+            is_held_by_path: Cell::default(),
             closing: Cell::default(),
             first_opened_at: Cell::default(),
             turn: Gate::new(1),

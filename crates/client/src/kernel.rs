@@ -105,6 +105,16 @@ pub trait Kernel {
         Vec::new()
     }
 
+    /// The plain files of one shard, or of any, that it has.
+    fn plain_files(&self, _shard: Option<ShardId>) -> Vec<Ino> {
+        Vec::new()
+    }
+
+    /// Those of these that are plain files, and that a program may be holding with no handle.
+    fn held_by_path(&self, _inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
+        Box::pin(ready(Vec::new()))
+    }
+
     /// Lets go of those of these unlinked files that no program holds, and gives the others.
     fn let_go(&self, _inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
         Box::pin(ready(Vec::new()))

@@ -39,6 +39,7 @@ mod locks;
 mod losses;
 mod names;
 mod patch;
+mod paths;
 mod patience;
 mod pieces;
 mod prefetch;

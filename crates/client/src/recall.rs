@@ -12,7 +12,7 @@ use baton_wire::{
     },
 };
 
-use crate::Client;
+use crate::{Client, paths::inodes_of};
 
 /// How long to work on a recall before saying so. The leader takes silence for death.
 pub(crate) const ANSWER_WITHIN: Duration = HOLD.saturating_sub(Duration::from_millis(100));
@@ -83,14 +83,17 @@ impl Client {
         let is_watching = self.has_any_open(&tokens);
         let appends =
             tokens.iter().any(|it| matches!(it, Token::Inode(ino) if self.is_appender(*ino)));
-        let mut forgotten = self.0.kernel.forget(tokens);
+        let (client, inos) = (self.clone(), inodes_of(&tokens));
+        let forgotten = self.0.kernel.forget(tokens);
+        let mut forgotten = Box::pin(async move {
+            forgotten.await;
+            is_watching || !client.held_by_path(inos).await.is_empty()
+        });
         match self.0.host.timeout(ANSWER_WITHIN, &mut forgotten).await {
-            Ok(()) if is_watching => {
-                Progress::Watching { expiry: self.0.session.borrow().expiry, appends }
-            }
-            Ok(()) => Progress::Done { expiry: self.0.session.borrow().expiry },
+            Ok(true) => Progress::Watching { expiry: self.0.session.borrow().expiry, appends },
+            Ok(false) => Progress::Done { expiry: self.0.session.borrow().expiry },
             Err(_) => {
-                self.0.host.spawn(forgotten);
+                self.0.host.spawn(async move { _ = forgotten.await });
                 Progress::Working(0)
             }
         }
@@ -172,7 +175,9 @@ impl Client {
 
     async fn return_tokens(self, shard: ShardId, tokens: Vec<(Token, Stamp)>) {
         self.0.kernel.forget(tokens.iter().map(|(token, _)| token.clone()).collect()).await;
+        let inos = inodes_of(tokens.iter().map(|(token, _)| token));
         // A token granted again meanwhile has a later stamp, so this does not return it.
         let _ = self.ask(shard, Query::Return { tokens }).await;
+        self.watch_paths(inos).await;
     }
 }

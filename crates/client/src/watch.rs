@@ -404,6 +404,10 @@ impl Client {
         if !self.session_is(session) {
             return Refreshed::NotMine;
         }
+        let held = self.held_by_path(files.iter().map(|(ino, _)| *ino).collect());
+        let Ok(_held) = self.0.host.timeout(ANSWER_WITHIN, held).await else {
+            return Refreshed::Working;
+        };
         for attr in attrs {
             self.file_if_open(attr.ino).inspect(|file| file.note_seen(attr));
         }
@@ -468,6 +472,10 @@ impl Client {
         }
         for (shard, inos) in by_shard {
             inos.chunks(WATCH_BATCH).for_each(|batch| self.watch(shard, batch.to_vec(), why));
+        }
+        let known = self.0.kernel.plain_files(shard);
+        if !known.is_empty() {
+            self.spawn(|client| client.watch_paths(known));
         }
     }
 

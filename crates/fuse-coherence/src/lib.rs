@@ -34,7 +34,11 @@ use std::{
 use baton_client::{Client, Stake};
 use baton_fuse_proto::request::Node;
 use baton_fuse_sys::{
-    device::Device, guard::Guard, init::Features, pool::Pool, witness::WriteBacks,
+    device::Device,
+    guard::Guard,
+    init::Features,
+    pool::Pool,
+    witness::{Paths, WriteBacks},
 };
 use baton_host::{Gate, Host, Map, Set, Signal, Task, Time};
 use baton_wire::Ino;
@@ -97,6 +101,8 @@ pub struct Caches {
     twins: RefCell<pages::twins::Twins>,
     /// It is there if a purge does not wait for every write-back of its pages.
     pub write_backs: OnceCell<WriteBacks>,
+    /// A trial node may have none.
+    pub paths: OnceCell<Arc<Paths>>,
     readers: RefCell<size::readers::Readers>,
     file_leases: pages::file_leases::FileLeases,
     doubts: RefCell<lapse::Doubts>,
@@ -163,6 +169,7 @@ impl Caches {
             renames: RefCell::default(),
             twins: RefCell::default(),
             write_backs: OnceCell::new(),
+            paths: OnceCell::new(),
             readers: RefCell::default(),
             file_leases: pages::file_leases::FileLeases::default(),
             doubts: RefCell::default(),

@@ -17,6 +17,7 @@
 
 mod appends;
 mod flush_state;
+mod paths;
 mod programs;
 mod write_backs;
 
@@ -32,7 +33,7 @@ use baton_wire::Ino;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use self::programs::{Author, Layout};
-pub use self::{appends::Appends, flush_state::FlushState, write_backs::WriteBacks};
+pub use self::{appends::Appends, flush_state::FlushState, paths::Paths, write_backs::WriteBacks};
 use crate::{
     bpf::{Btf, Map, MapKind, Program},
     device::Device,

@@ -196,6 +196,18 @@ impl Kernel for Link {
         self.caches().map_or_else(Vec::new, |caches| caches.files())
     }
 
+    fn plain_files(&self, shard: Option<ShardId>) -> Vec<Ino> {
+        let concerns = |ino: Ino| shard.is_none_or(|shard| ino.shard() == shard);
+        self.caches().map_or_else(Vec::new, |caches| caches.plain_files(concerns))
+    }
+
+    fn held_by_path(&self, inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
+        match self.caches() {
+            Some(caches) => Box::pin(caches.held_by_path(inos)),
+            None => Box::pin(async { Vec::new() }),
+        }
+    }
+
     fn let_go(&self, inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
         match self.caches() {
             Some(caches) => Box::pin(caches.let_go(inos)),

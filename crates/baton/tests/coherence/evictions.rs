@@ -223,14 +223,50 @@ fn statx_without_sync_by_name_shows_what_another_mount_has_changed() {
     }
 }
 
-/// An open bug: with a descriptor there is no name to look up.
+/// With a descriptor there is no name to look up.
 #[test]
 fn statx_without_sync_shows_a_size_that_another_mount_has_saved() {
     let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0).map(|dir| dir.join("plate"));
     fs::write(&there, "1").unwrap();
     let file = crate::ids::handle(&here);
-    fs::write(&there, "22").unwrap();
+    for len in [2, 9, 4, 0, 5] {
+        fs::write(&there, vec![1; len]).unwrap();
+        assert_eq!(size_without_sync(&file), len as u64);
+    }
+}
+
+#[test]
+fn statx_without_sync_goes_on_showing_saved_sizes_after_its_tokens_were_revoked() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("plate"));
+    fs::write(&there, "1").unwrap();
+    let file = crate::ids::handle(&here);
+    signal(cluster.pid(0), libc::SIGSTOP);
+    let written = fs::write(&there, "22");
+    signal(cluster.pid(0), libc::SIGCONT);
+    written.unwrap();
+    crate::common::within(Duration::from_secs(30), || {
+        (size_without_sync(&file) == 2).then_some(())
+    });
+    fs::write(&there, "333").unwrap();
+    assert_eq!(size_without_sync(&file), 3);
+}
+
+fn size_without_sync(file: impl std::os::fd::AsFd) -> u64 {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    assert_eq!(statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size, 2);
+    statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+}
+
+/// A departure: no request is sent, and no notification lowers a size.
+#[test]
+fn statx_without_sync_shows_no_old_size_while_the_daemon_is_stopped() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("plate"));
+    fs::write(&there, "22").unwrap();
+    let file = crate::ids::handle(&here);
+    signal(cluster.pid(0), libc::SIGSTOP);
+    let shown = fs::write(&there, "1").map(|()| size_without_sync(&file));
+    signal(cluster.pid(0), libc::SIGCONT);
+    assert_eq!(shown.unwrap(), 1);
 }

@@ -32,6 +32,22 @@ impl Caches {
         kept.map(|(ino, _)| *ino).collect()
     }
 
+    pub fn plain_files(&self, concerns: impl Fn(Ino) -> bool) -> Vec<Ino> {
+        let inodes = self.inodes.borrow();
+        let files =
+            inodes.iter().filter(|(ino, it)| it.told().kind == Kind::File && concerns(**ino));
+        files.map(|(ino, _)| *ino).collect()
+    }
+
+    /// Gives those of these plain files that are in use. The kernel keeps the others, with their pages.
+    pub async fn held_by_path(self: Rc<Self>, mut inos: Vec<Ino>) -> Vec<Ino> {
+        inos.retain(|ino| self.with_inode(*ino, |it| it.told().kind) == Some(Kind::File));
+        match self.paths.get().filter(|_| !inos.is_empty()) {
+            Some(paths) => self.door.find_held(paths.clone(), inos).await,
+            None => Vec::new(),
+        }
+    }
+
     /// Gives those of these unlinked files that the kernel still has once it has been asked to let go.
     pub async fn let_go(self: Rc<Self>, mut inos: Vec<Ino>) -> Vec<Ino> {
         let has = |ino: &Ino| self.inodes.borrow().contains_key(ino);

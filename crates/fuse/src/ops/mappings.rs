@@ -318,6 +318,7 @@ impl Filesystem {
         // An open that is under way will do the rest, once it finds its own attributes superseded.
         let need = || match self.caches.with_inode(ino, |inode| inode.handles) {
             Some(1..) => need,
+            Some(0) if self.client.is_held_by_path(ino) => need,
             _ => Need::Reply,
         };
         let since = self.caches.now();

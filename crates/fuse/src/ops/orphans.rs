@@ -15,7 +15,7 @@ use baton_client::Handle;
 use baton_fuse_proto::request::Request;
 use baton_fuse_sys::{
     shortage,
-    witness::{Findings, FlushState, Scope, Unseen, Witness, WriteBacks, drain_batches},
+    witness::{Findings, FlushState, Paths, Scope, Unseen, Witness, WriteBacks, drain_batches},
 };
 use baton_host::{Gate, Set, Time};
 use baton_wire::{Errno, Ino};
@@ -78,6 +78,8 @@ impl Filesystem {
             {
                 self.caches.write_backs.get_or_init(|| write_backs);
             }
+            let paths = Paths::load()?;
+            self.caches.paths.get_or_init(|| paths.into());
             let flush_state = FlushState::load()?;
             self.barriers.flush_state.get_or_init(|| flush_state.into());
             Ok(witness)

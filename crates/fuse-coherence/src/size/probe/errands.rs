@@ -7,7 +7,7 @@ use std::{
 };
 
 use baton_fuse_proto::{abi, request::Node};
-use baton_fuse_sys::{aside::set_policy, inodes};
+use baton_fuse_sys::{aside::set_policy, inodes, witness::Paths};
 use baton_wire::Ino;
 use rustix::fs::{Mode, OFlags};
 
@@ -96,6 +96,23 @@ impl Door {
             })
         });
         async move { outcome.await? }
+    }
+
+    /// Those of these inodes that a program holds. It sends no request, but expires a name of each.
+    pub fn find_held(
+        &self,
+        paths: Arc<Paths>,
+        mut inos: Vec<Ino>,
+    ) -> impl Future<Output = Vec<Ino>> + 'static {
+        let way = self.way.clone();
+        let outcome = self.enders.run(move |_| {
+            let held = lock(&way).held.clone()?;
+            let anchor = held.anchor.as_ref()?.as_fd();
+            let is_held = |inode: OwnedFd| paths.is_held_beside(inode.as_fd());
+            inos.retain(|ino| inodes::open(anchor, (*ino).into()).is_some_and(is_held));
+            Some(inos)
+        });
+        async move { outcome.await.flatten().unwrap_or_default() }
     }
 
     /// Has the kernel forget the inode's access control lists, and nothing else. False if it may not have.
