@@ -48,7 +48,8 @@ impl Caches {
             self.doubt_open_files(|_| true);
         }
         // A lost lock is known before the next session's first window.
-        self.watch.borrow().keep_gate_shut(!self.client.lost_locks().is_empty());
+        let loss = (!self.client.lost_locks().is_empty()).then(|| self.client.sessions_ended());
+        self.watch.borrow().keep_gate_shut(loss);
         self.watch.borrow().renewed(until);
     }
 

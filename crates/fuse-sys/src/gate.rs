@@ -11,6 +11,7 @@
 //! time, and only the door's can be checked without asking a daemon that may be stopped.
 
 use std::{
+    ffi::{CStr, CString},
     io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd},
     ptr,
@@ -35,6 +36,7 @@ const DESCRIPTORS_MAX: u64 = 1 << 20;
 const TAKEN_AT_ONCE: usize = 64;
 /// Where an answer has its error, from Linux 6.14 on.
 const ERROR_SHIFT: u32 = 24;
+const IGNORE: u32 = libc::FAN_MARK_ADD | libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
 
 pub struct Gate(OwnedFd);
 
@@ -87,12 +89,28 @@ impl Gate {
 
     /// The calls that are waiting already must still be answered.
     pub fn open(&self, door: BorrowedFd) -> io::Result<()> {
-        let ignore = libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
-        self.mark(libc::FAN_MARK_ADD | ignore, door.as_raw_fd())
+        self.mark(IGNORE, door.as_raw_fd())
+    }
+
+    /// Opens it for one file, while the kernel keeps that inode. It needs Linux 5.19.
+    pub fn exempt(&self, file: BorrowedFd) -> io::Result<()> {
+        let path = CString::new(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        self.mark_at(IGNORE | libc::FAN_MARK_EVICTABLE, libc::AT_FDCWD, &path)
+    }
+
+    /// This looks no name up and lets go of no inode, so it waits for no daemon.
+    pub fn end_exemptions(&self) {
+        if let Err(error) = self.mark_at(libc::FAN_MARK_FLUSH, libc::AT_FDCWD, c"/") {
+            tracing::error!(%error, "cannot shut the gate for every file");
+        }
     }
 
     fn mark(&self, how: u32, dir: RawFd) -> io::Result<()> {
-        let (how, event, name) = (how | libc::FAN_MARK_FILESYSTEM, libc::FAN_ACCESS_PERM, c".");
+        self.mark_at(how | libc::FAN_MARK_FILESYSTEM, dir, c".")
+    }
+
+    fn mark_at(&self, how: u32, dir: RawFd, name: &CStr) -> io::Result<()> {
+        let event = libc::FAN_ACCESS_PERM;
         // SAFETY: the name outlives the call.
         match unsafe { libc::fanotify_mark(self.as_raw_fd(), how, event, dir, name.as_ptr()) } {
             0 => Ok(()),

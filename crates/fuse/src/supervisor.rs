@@ -85,6 +85,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     let was_gate_clear = warden.is_open() && warden.gate().is_some_and(|it| !it.has_waiters());
     if device.is_connected() {
         warden.set_open(false);
+        warden.allow_exemptions(table, 0);
     }
     purger.purge(table.read_files());
     drop_attributes(&table.ledger, &device);
@@ -148,8 +149,10 @@ fn watch_over(
         // Before any work, so that a stop in the middle of that is ended too.
         let ends = [sure_until, heard_until].into_iter().filter(|end| *end > now);
         alarm.set(ends.fold(next_look, Time::min));
-        let may_open = table.daemon.load(SeqCst) != 0 && table.gate_stays_shut.load(SeqCst) == 0;
-        warden.set_open(is_sure && may_open);
+        let may_open = is_sure && table.daemon.load(SeqCst) != 0;
+        let loss = table.gate_stays_shut.load(SeqCst);
+        warden.set_open(may_open && loss == 0);
+        warden.allow_exemptions(table, if may_open { loss } else { 0 });
         table.is_gate_open.store(warden.is_open().into(), SeqCst);
         let has_just_lapsed =
             heard_until <= now && purged_for.replace(heard_until) != Some(heard_until);

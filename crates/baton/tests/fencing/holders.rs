@@ -25,6 +25,11 @@ use crate::{
 const REAPER: &str =
     "import ctypes, os; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.system('bash')";
 
+const READ_UNDER_LEASE: &str =
+    "python3 -c 'import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN)
+fcntl.fcntl(0, fcntl.F_SETLEASE, fcntl.F_WRLCK); assert os.read(0, 1)
+fcntl.fcntl(0, fcntl.F_SETLEASE, fcntl.F_UNLCK)'";
+
 /// A shell on node 0. It finds the tree by its path, `$tree`.
 struct Job(Child, Option<Cgroup>);
 
@@ -190,9 +195,36 @@ fn the_neighbours_of_a_job_that_has_lost_a_lock_can_read_under_a_write_lease() {
     farm.run("echo held >mnt/1/lock");
     let (_old, mut other) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
     end_lease(&farm);
-    let lease = "python3 -c 'import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN)
-fcntl.fcntl(0, fcntl.F_SETLEASE, fcntl.F_WRLCK); assert os.read(0, 1)' <$tree/draft";
-    within(SOON, || other.can(&format!("sleep 3; {lease}")).then_some(()));
+    within(SOON, || other.can(&format!("sleep 3; {READ_UNDER_LEASE} <$tree/draft")).then_some(()));
+}
+
+/// Open: only a file with no reader can be exempted from the gate.
+#[test]
+fn a_file_that_was_open_at_a_neighbours_loss_can_be_read_under_a_write_lease() {
+    let farm = farm_with_list();
+    let (_old, mut other) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    assert!(other.can("exec 8<$tree/draft"));
+    end_lease(&farm);
+    assert!(other.can(&format!("sleep 3; {READ_UNDER_LEASE} <&8")));
+}
+
+#[test]
+fn a_file_that_was_opened_beside_a_lost_lock_is_gated_in_a_lapse_and_after_the_next_loss() {
+    let farm = farm_with_list();
+    let (_old, mut next) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    end_lease(&farm);
+    let exempt = format!("exec 8<&-; sleep 3; exec 8<$tree/list; {READ_UNDER_LEASE} <&8");
+    let send = |at| format!("python3 -c 'import os; assert os.sendfile(os.pipe()[1], 8, {at}, 1)'");
+    within(SOON, || next.can(&exempt).then_some(()));
+    farm.run("baton dev pause . 0; echo more >>mnt/1/list");
+    next.begin(&send(6));
+    farm.run("sleep 1; baton dev resume . 0");
+    assert!(next.has_succeeded(), "it was shown the old end");
+
+    within(SOON, || next.can(&exempt).then_some(()));
+    assert!(next.can("exec 9<$tree/draft && flock 9"));
+    end_lease(&farm);
+    assert!(!next.can(&send(0)));
 }
 
 #[test]

@@ -44,8 +44,10 @@ pub struct Table {
     /// Not 0 while the daemon may have taken calls from the gate that it has not answered.
     pub has_waiters_in_hand: AtomicU64,
     pub is_gate_open: AtomicU64,
-    /// Not 0 while the daemon must see every read. It is set before the next window begins.
+    /// Not 0 while a job has lost a lock. It changes with each loss, before the next window begins.
     pub gate_stays_shut: AtomicU64,
+    /// Not 0 while the daemon may exempt files from that. It changes before the supervisor ends their exemptions.
+    pub round_of_exemptions: AtomicU64,
     /// Not 0 once the supervisor has accepted the mount from that of the last daemon.
     pub is_accepted: AtomicU64,
     /// Not 0 once a supervisor has passed the mount on, or begun to end it.

@@ -135,13 +135,18 @@ impl Watch {
         self.shared.table().has_waiters_in_hand.store(has_any.into(), SeqCst);
     }
 
-    pub fn keep_gate_shut(&self, stays_shut: bool) {
-        let was_asked = self.shared.table().gate_stays_shut.swap(stays_shut.into(), SeqCst) != 0;
-        if stays_shut != was_asked
+    /// `loss` tells the latest loss of locks from earlier ones.
+    pub fn keep_gate_shut(&self, loss: Option<u64>) {
+        let cause = loss.map_or(0, |loss| loss + 1);
+        if self.shared.table().gate_stays_shut.swap(cause, SeqCst) != cause
             && let Some(Process(child, _)) = &self.process
         {
             let _ = kill_process(Pid::from_child(child), Signal::CONT);
         }
+    }
+
+    pub fn round_of_exemptions(&self) -> Option<u64> {
+        Some(self.shared.table().round_of_exemptions.load(SeqCst)).filter(|round| *round != 0)
     }
 
     pub fn is_gate_open(&self) -> bool {

@@ -28,6 +28,7 @@ const COOL_DOWN: Duration = Duration::from_secs(5);
 impl Filesystem {
     pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
+        let round = self.caches.watch.borrow().round_of_exemptions();
         let (_, opened) = self.open_file(request, self.own_file(request)?, flags).await?;
         // This is the last that we are sure to hear of a reader. The open has had an answer or a token of
         // some session, so the locks of any earlier one are known to be lost. Checking first, as for a
@@ -37,6 +38,9 @@ impl Filesystem {
         {
             self.close(request.ino, opened.handle).await;
             return Err(error);
+        }
+        if let Some(round) = round.filter(|_| flags.reads()) {
+            Box::pin(self.exempt_from_gate(request.ino, round)).await;
         }
         self.settle_end(opened.handle, request.ino, flags).await;
         self.answer(request, &opened)
@@ -91,6 +95,7 @@ impl Filesystem {
             return Err(error);
         }
         let opened = self.adopt(request, &attr, handle, flags);
+        self.outwait_exemption(ino).await;
         if let Err(error) = self.check_other_nodes(&attr, use_of(flags)).await {
             self.close(ino, opened.handle).await;
             return Err(error);

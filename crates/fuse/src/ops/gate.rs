@@ -2,6 +2,7 @@
 //! there. Each goes on once the mount is in touch and its own file has been refreshed.
 
 mod copies;
+mod exemptions;
 
 use std::{
     cell::Cell,
@@ -54,6 +55,7 @@ pub struct Gatekeeper {
     is_ending: Cell<bool>,
     ending: Signal,
     changed: Signal,
+    exemptions: exemptions::Exemptions,
 }
 
 impl Gatekeeper {
@@ -83,6 +85,7 @@ impl Gatekeeper {
             is_ending,
             ending,
             changed,
+            exemptions: Default::default(),
         }))
     }
 

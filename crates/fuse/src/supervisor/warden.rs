@@ -6,6 +6,7 @@ use std::{io, os::fd::BorrowedFd, sync::atomic::Ordering::SeqCst};
 use baton_fuse_coherence::shared::{
     holders::Holders,
     kept::{DOOR, GATE, Kept},
+    now,
     table::{Shared, Table},
 };
 use baton_fuse_sys::gate::Gate;
@@ -20,6 +21,8 @@ pub struct Warden {
     gate: Option<Gate>,
     /// `None` if another supervisor may have been the last to move it.
     is_open: Option<bool>,
+    /// The loss of locks after which files may be exempted, or 0. `None` as above.
+    exempts_after: Option<u64>,
     appenders: Appenders,
 }
 
@@ -49,6 +52,15 @@ impl Warden {
         match if is_open { gate.open(door) } else { gate.shut(door) } {
             Ok(()) => self.is_open = Some(is_open),
             Err(error) => tracing::error!(%error, is_open, "cannot move the gate"),
+        }
+    }
+
+    /// Ends the exemptions, unless they were all made after this loss of locks. With 0 none may follow.
+    pub fn allow_exemptions(&mut self, table: &Table, loss: u64) {
+        if self.exempts_after.replace(loss) != Some(loss) {
+            table.round_of_exemptions.store(0, SeqCst);
+            self.gate.iter().for_each(Gate::end_exemptions);
+            table.round_of_exemptions.store(if loss == 0 { 0 } else { now().0 }, SeqCst);
         }
     }
 
