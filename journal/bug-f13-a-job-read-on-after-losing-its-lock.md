@@ -32,9 +32,29 @@ A splice asks for none, and is refused at the [gate](bug-jobs-2-a-lost-lock-shut
 
 **Tests.** `holders::a_job_that_has_lost_a_lock_cannot_read_another_file_that_it_had_open` and `a_job_that_has_lost_a_lock_can_neither_list_nor_examine_what_others_keep_cached`. Both failed before.
 
-**Still open.**
+## F13+: mappings
 
-- The job can load from a mapping of another file that it opened before the loss. That passes no gate.
+A load passes no gate, and pages belong to the file.
+
+**Fix.** At a loss the daemon notes the version of each file that is open for reading (`fuse-coherence/src/lapse/losses.rs`), and leaves that to its successors. While a file has that version, its pages are harmless.
+Afterwards a fault of the job's fails. New descriptors read past the cache. Before any other program's fault is answered, the job's processes that map the file are killed (`fuse/src/ops/holders/mappers.rs`).
+
+| Option | Why not |
+|---|---|
+| Kill the job at the loss, or fail all its faults | It may close the lock and go on, and its own code may be on the mount |
+| Keep no pages of the files that it maps | Other programs would get `SIGBUS` |
+| Stop it, or send a signal that it can catch | A stopped job never closes the lock, and a handler returns to the mapping |
+
+**Cost.** None until a lock is lost. Then each fill of such a file needs its attributes, and the first after a change a look at every process's mappings.
+A job that would have checked its lock after the load now gets a signal first.
+
+**Tests.** `holders::a_job_that_has_lost_a_lock_cannot_load_from_a_mapping_of_another_file` failed before, and `a_job_that_has_lost_a_lock_cannot_load_what_was_written_before_a_reload` without the record for successors.
+`a_job_that_has_lost_a_lock_loads_on_until_a_neighbour_maps_later_bytes` shows the kill.
+
+## What is left
+
+- The job can map an old descriptor after another program has brought the new pages in: `mmap` sends no request. `holders::a_job_that_has_lost_a_lock_cannot_map_pages_that_a_neighbour_has_brought_in` is expected to fail.
+  A process is also missed if it is born during that look, or if its mappings take over 0.2 s to read.
 - It can learn that a name in the root directory does not exist.
 - A job outside the daemon's pid namespace can open other files than the locked one. The daemon cannot tell it from other programs there.
 - An orphan that has closed the descriptor can open any file, if its birth was not reported.

@@ -69,6 +69,7 @@ One more test then failed, as it must: in `an_opener_that_has_passed_the_file_on
 **Who is not a child.** A process that the job asks a service to start counts only if it has the descriptor.
 Nothing in the kernel ties it to the job, and it may as well run on another node. The commit "Try refusing a lost lock's user every change by a younger process" went by the user instead.
 On a cluster, after an eviction, an unrelated `touch` by that user got `EIO`, and so did the lock's rightful next holder. Both succeed without it. A farm runs all its tasks as one user, so it was removed.
+`holders::a_worker_that_a_service_has_started_for_a_job_is_refused_with_it` is expected to fail. There the order goes through a named pipe that the job has closed, so no trace of the job is left.
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts. And the orphans of a job that has unlocked a file but
 not closed it can be refused while another job's lock on that file is lost.

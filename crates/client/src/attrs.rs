@@ -66,6 +66,11 @@ impl Client {
         self.attr_by(ino, Query::Stat { ino }).await
     }
 
+    /// Whether no read so far can have shown a later content than this version.
+    pub async fn is_unchanged(&self, ino: Ino, version: u64) -> Result<bool> {
+        Ok(self.unsaved(ino).is_none() && self.stat(ino).await?.content_version <= version)
+    }
+
     /// Like [`stat`](Self::stat), after another node's buffered writes have been committed.
     pub async fn stat_for_read(&self, ino: Ino) -> Result<Attr> {
         self.attr_by(ino, Query::Read { ino, offset: 0, len: 1 }).await

@@ -4,6 +4,7 @@
 //! notice. So each open file is then *doubted* until it has been refreshed. The supervisor knows when the
 //! oldest doubt falls due, and has the [gate](baton_fuse_sys::gate) shut from then until the last has gone.
 
+mod losses;
 mod writers;
 
 use std::ops::Range;
@@ -27,6 +28,7 @@ pub struct Doubts {
     measured: Map<Ino, u64>,
     pub(crate) may_measure: bool,
     writers: Map<Ino, Writers>,
+    losses: losses::Losses,
     /// For each thread that has been answered since a file was doubted, the least that its size was then.
     callers: Map<Ino, Map<u32, u64>>,
     /// Until then other nodes were bound to wait for the last daemon.
@@ -48,7 +50,7 @@ impl Caches {
             self.doubt_open_files(|_| true);
         }
         // A lost lock is known before the next session's first window.
-        let loss = (!self.client.lost_locks().is_empty()).then(|| self.client.sessions_ended());
+        let loss = self.note_losses();
         self.watch.borrow().keep_gate_shut(loss);
         self.watch.borrow().renewed(until);
     }
@@ -127,6 +129,7 @@ impl Caches {
 
     /// The file has no handle left that works. The next `open` gives the kernel its size.
     pub fn forget_doubt(&self, ino: Ino) {
+        self.forget_loss(ino);
         let mut doubts = self.doubts.borrow_mut();
         doubts.moved.remove(&ino);
         doubts.measured.remove(&ino);

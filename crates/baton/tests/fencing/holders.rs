@@ -18,7 +18,7 @@ use crate::{
     common::within,
     farm::Farm,
     older::{Cgroup, names_creators, restart_without},
-    rig::{BLIND, Confined, SURVIVE_CRASHES, await_service, end_lease, is_eio, open},
+    rig::{BLIND, Confined, Mapping, SURVIVE_CRASHES, await_service, end_lease, is_eio, open},
 };
 
 /// Runs a shell, and adopts its orphans. 36 is `PR_SET_CHILD_SUBREAPER`.
@@ -240,19 +240,111 @@ fn a_job_that_has_lost_a_lock_cannot_splice_another_file_and_its_neighbours_can_
     assert!(old.can(&format!("exec 9<&-; {send}")));
 }
 
-/// Open: a load of a page that another program has brought in asks nobody.
-#[test]
-fn a_job_that_has_lost_a_lock_cannot_load_from_a_mapping_of_another_file() {
-    let farm = farm_with_list();
+/// It has the lock and a mapping of the list, and `can` give that list's first five bytes.
+fn job_with_mapping(farm: &Farm) -> Job {
     let program = "import fcntl, mmap, os
 lock, list = (open(os.environ['tree'] + name) for name in ('/lock', '/list'))
 fcntl.flock(lock, fcntl.LOCK_EX); pages = mmap.mmap(list.fileno(), 0, prot=mmap.PROT_READ)
 for line in open(0): print(int(pages[:5] != line[:5].encode()), flush=True)";
-    let mut old = Job::start(&farm, &["sh", "-c", "python3 -c \"$0\"; echo 1", program]);
-    assert!(old.can("saved"));
+    let mut job = Job::start(farm, &["sh", "-c", "python3 -c \"$0\"; echo 1; cat >/dev/null", program]);
+    assert!(job.can("saved"));
+    job
+}
+
+fn neighbour_loads(farm: &Farm, name: &str, bytes: &str) -> bool {
+    Job::start(farm, &["bash"]).can(&format!(
+        "python3 -c 'import mmap; assert mmap.mmap(0, 5, prot=1)[:] == b\"{bytes}\"' <$tree/{name}"
+    ))
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_load_from_a_mapping_of_another_file() {
+    let farm = farm_with_list();
+    let mut old = job_with_mapping(&farm);
     end_lease(&farm);
     farm.run("flock mnt/1/lock sh -c 'echo later > mnt/1/list'; sleep 6; cat mnt/0/list");
     assert!(!old.can("later"));
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_loads_on_until_a_neighbour_maps_later_bytes() {
+    let farm = farm_with_list();
+    let mut old = job_with_mapping(&farm);
+    end_lease(&farm);
+    assert!(neighbour_loads(&farm, "list", "saved") && old.can("saved"));
+    farm.run("baton dev reload . 0");
+    assert!(neighbour_loads(&farm, "list", "saved") && old.can("saved"));
+    farm.run("flock mnt/1/lock sh -c 'echo later > mnt/1/list'");
+    assert!(neighbour_loads(&farm, "list", "later"));
+    assert!(!old.can("later"));
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_load_what_was_written_before_a_reload() {
+    let farm = farm_with_list();
+    let mut old = job_with_mapping(&farm);
+    end_lease(&farm);
+    farm.run("flock mnt/1/lock sh -c 'echo later > mnt/1/list'; baton dev reload . 0");
+    assert!(!old.can("later"));
+}
+
+/// Open: `mmap` asks nobody either.
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_map_pages_that_a_neighbour_has_brought_in() {
+    let farm = farm_with_list();
+    let program = "import ctypes, fcntl, os
+lock, list = (os.open(os.environ['tree'] + name, 0) for name in ('/lock', '/list'))
+fcntl.flock(lock, fcntl.LOCK_EX); print(0, flush=True); input()
+mmap = ctypes.CDLL(None).mmap; mmap.restype = ctypes.c_char_p
+assert mmap(None, 4096, 1, 1, list, None).startswith(b'later')";
+    let mut old = Job::start(&farm, &["sh", "-c", "python3 -c \"$0\"; echo $?", program]);
+    assert!(old.has_succeeded());
+    end_lease(&farm);
+    farm.run("flock mnt/1/lock sh -c 'echo later > mnt/1/list'");
+    assert!(neighbour_loads(&farm, "list", "later"));
+    assert!(!old.can("map"));
+}
+
+#[test]
+fn a_file_whose_lock_was_lost_can_be_mapped_and_run_by_others_until_it_changes() {
+    let farm = farm_with_list();
+    farm.run("cp /bin/true mnt/1/true");
+    let (mut old, mut other) = (Job::start(&farm, &["bash"]), Job::start(&farm, &["bash"]));
+    assert!(old.can("exec 8<$tree/true 9<$tree/list && flock -s 8 && flock -s 9"));
+    let fenced = File::open(farm.mount(0).join("list")).unwrap();
+    let pages = Mapping::new(&fenced, libc::PROT_READ);
+    end_lease(&farm);
+    assert!(neighbour_loads(&farm, "list", "saved") && other.can("$tree/true"));
+    assert!(!old.can("cat <&9 >/dev/null"));
+    assert!(!old.can("python3 -c 'import os; os.sendfile(os.pipe()[1], 9, 0, 1)'"));
+    for step in ["flock mnt/1/list sh -c 'echo later > mnt/1/list'", "baton dev reload . 0"] {
+        farm.run(step);
+        assert!(!neighbour_loads(&farm, "list", "saved"));
+        assert!(pages.load().is_err(), "{step}");
+    }
+}
+
+/// Open: the old holder could reach the same pages.
+#[test]
+fn a_file_whose_lock_was_lost_can_be_mapped_by_others_after_a_change() {
+    let farm = farm_with_list();
+    let _old = Job::with_lock(&farm);
+    end_lease(&farm);
+    farm.run("flock mnt/1/lock sh -c 'echo later > mnt/1/lock'");
+    assert!(neighbour_loads(&farm, "lock", "later"));
+}
+
+/// Open: nothing in the kernel ties it to the job.
+#[test]
+fn a_worker_that_a_service_has_started_for_a_job_is_refused_with_it() {
+    let farm = farm_with_list();
+    farm.run("mkfifo orders");
+    let orders = farm.dir().join("orders");
+    let (mut service, mut old) = (Job::start(&farm, &["bash"]), Job::with_lock(&farm));
+    end_lease(&farm);
+    service.begin(&format!("bash <{}", orders.display()));
+    assert!(old.can(&format!("echo mv $tree/draft $tree/list >{}", orders.display())));
+    assert!(!service.has_succeeded());
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub const TABLE: &str = "table";
 pub const GATE: &str = "gate";
 /// It is there once the gate is up, and until the mount is attached nowhere.
 pub const DOOR: &str = "door";
+/// What the open files held when a lock was lost, until that has been closed.
+pub const LOSSES: &str = "losses";
 /// The socket of the last daemon's supervisor, until the next one has accepted the mount from it.
 pub const OFFER: &str = "offer";
 

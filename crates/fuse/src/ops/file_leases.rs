@@ -19,6 +19,7 @@ impl Filesystem {
     /// Call it after a refresh. A holder that was told earlier could take a new lease, and fill its cache
     /// again from the old pages.
     pub(super) async fn announce_changes(&self, ino: Ino) -> Result {
+        self.caches.note_losses();
         let version = self.caches.refreshed_version(ino);
         if !self.caches.is_announced(ino, version) && Box::pin(self.break_read_leases(ino)).await? {
             Box::pin(self.await_lease_holders(ino)).await;

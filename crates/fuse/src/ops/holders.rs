@@ -16,6 +16,7 @@
 //! doubt about descent is no bar: on some nodes that is every new program, and none could read at all.
 
 mod inspection;
+mod mappers;
 
 use std::{
     cell::RefCell,
@@ -289,7 +290,8 @@ impl Filesystem {
         known.insert((edition, locks.into())).1.clone()
     }
 
-    async fn inspect(&self, caller: u32, purpose: Purpose) -> Result {
+    /// The process through which the caller has lost a lock, if it has.
+    async fn find_holder(&self, caller: u32, purpose: Purpose) -> io::Result<Option<u32>> {
         let locks = self.lost_locks();
         let (sender, verdict) = oneshot::channel();
         drop(self.holders.inspectors.run(move |_| {
@@ -301,15 +303,15 @@ impl Filesystem {
             let _ = sender.send(finding.recv().ok()?);
             thread.join().ok()
         }));
-        let why = match self.host().timeout(PATIENCE, verdict).await {
-            Ok(Ok(Ok(None))) => return Ok(()),
-            Ok(Ok(Ok(Some(process)))) => {
-                format!("process {process} has lost a lock, and not closed its file")
-            }
-            Ok(Ok(Err(error))) => {
-                format!("cannot tell whether the caller has lost a lock: {error}")
-            }
-            _ => "cannot tell whether the caller has lost a lock".into(),
+        let verdict = self.host().timeout(PATIENCE, verdict).await;
+        verdict.ok().and_then(|it| it.ok()).ok_or(io::ErrorKind::TimedOut)?
+    }
+
+    async fn inspect(&self, caller: u32, purpose: Purpose) -> Result {
+        let why = match self.find_holder(caller, purpose).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(process)) => format!("process {process} has lost a lock, and not closed its file"),
+            Err(error) => format!("cannot tell whether the caller has lost a lock: {error}"),
         };
         tracing::warn!(pid = caller, "EIO: {why}");
         Err(Errno::IO)
