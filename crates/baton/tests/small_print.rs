@@ -181,6 +181,26 @@ for change in lambda it: os.truncate(it, 0), lambda it: open(it, "w"):
 }
 
 #[test]
+fn a_program_is_busy_again_once_its_writers_node_is_back_in_touch() {
+    let cluster = Cluster::up();
+    let names = ["run meanwhile", "left alone"];
+    let _writers = names.map(|name| {
+        fs::copy("/bin/true", cluster.mount(2).join(name)).unwrap();
+        File::options().write(true).open(cluster.mount(4).join(name)).unwrap()
+    });
+    let is_busy = |name| {
+        let outcome = Command::new(cluster.mount(3).join(name)).status();
+        outcome.is_err_and(|error| error.raw_os_error() == Some(libc::ETXTBSY))
+    };
+    assert!(names.into_iter().all(is_busy));
+    cluster.dev("isolate", &["4"]);
+    is_busy(names[0]);
+    thread::sleep(Duration::from_secs(1));
+    cluster.dev("heal", &[]);
+    within(PATIENT, || names.into_iter().all(is_busy).then_some(()));
+}
+
+#[test]
 fn a_read_lease_is_refused_while_another_node_has_the_file_open_for_writing() {
     let cluster = Cluster::up();
     let _writer = File::create(cluster.mount(0).join("file")).unwrap();

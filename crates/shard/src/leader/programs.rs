@@ -27,11 +27,18 @@ pub struct Programs {
 }
 
 /// It ends when a mount asks to write the file, or with the version: a writer asks only if the file is executable.
+/// And it ends when a mount names the file as open, since one that was out of touch has not been asked.
 #[derive(Clone, Copy)]
 struct Clearance {
     version: u64,
     serial: u64,
     has_no_writer: bool,
+}
+
+impl Programs {
+    pub(super) fn end_clearance(&self, ino: Ino) {
+        self.clearances.borrow_mut().remove(&ino);
+    }
 }
 
 impl Leader {
@@ -46,7 +53,7 @@ impl Leader {
             Use::Run if self.is_cleared(ino).await? => return Ok(Ok(Detail::Done)),
             // That round may have found a writer that had gone before this call began.
             Use::Run => {}
-            Use::Write => _ = self.programs.clearances.borrow_mut().remove(&ino),
+            Use::Write => self.programs.end_clearance(ino),
         }
         let round = self.clone().is_in_use(ino, what.other(), Some(session));
         let is_busy = self.programs.rounds.join_or_start(self, (ino, what, session), round).await?;

@@ -98,6 +98,7 @@ impl Leader {
         let serial = self.tokens.borrow_mut().next_serial();
         let exists = |ino: &&Ino| self.records().inode(**ino).is_some();
         inos.iter().filter(exists).for_each(|ino| self.watchers.add(*ino, session, serial, true));
+        inos.iter().for_each(|ino| self.programs.end_clearance(*ino));
         Detail::Done
     }
 
