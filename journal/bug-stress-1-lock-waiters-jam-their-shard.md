@@ -43,3 +43,5 @@ Of 3,000 tasks, 1,952 failed on busy cores, and none on quieter ones.
 
 **The limit.** Two testers' leads were mended with it. A full file refused even a lock that would merge its ranges, and an unlock that split a range passed the limit.
 From level 8 a request is refused only if it would add to a full file (`the_limit_on_locks_refuses_just_what_would_exceed_it`).
+That first refused a splitting unlock too, which was a regression: other programs' waiters could keep a holder from giving bytes up. Unlocks now have a limit of their own, eight times as high, which only 114,688 such splits
+on a full file can reach. With none, one user could grow the record beyond a packet. Linux too gives `ENOLCK` for a split that it has no memory for. That test failed before, and `unlocks_cannot_split_ranges_without_end` shows the bound.

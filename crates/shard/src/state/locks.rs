@@ -22,6 +22,9 @@ use super::{
 
 /// The most locks, held and wanted, on one file.
 const LOCKS_MAX: usize = 16 * 1024;
+/// Unlocks that split ranges go beyond that, since a program must be able to give bytes up however many locks others
+/// have. This only keeps one that does so without end from making a record that no packet could carry.
+const PIECES_MAX: usize = 8 * LOCKS_MAX;
 /// A queue has no backlog until it is longer than this.
 const SHORT_QUEUE: usize = 4;
 
@@ -165,12 +168,13 @@ impl Locks {
         }
     }
 
-    /// Whether setting it would take the file beyond [`LOCKS_MAX`]. Splitting a range adds two at most.
+    /// Whether setting it would take the file beyond its limit. Splitting a range adds two at most.
     fn would_overflow(&self, claim: Claim) -> bool {
-        self.count() + 2 > LOCKS_MAX && {
+        let limit = if claim.lock.mode == LockMode::Unlock { PIECES_MAX } else { LOCKS_MAX };
+        self.count() + 2 > limit && {
             let mut after = self.clone();
             after.set(claim);
-            after.count() > self.count().max(LOCKS_MAX)
+            after.count() > self.count().max(limit)
         }
     }
 

@@ -124,7 +124,19 @@ fn the_limit_on_locks_refuses_just_what_would_exceed_it() {
     shard.records().put(Space::Locks.of(ino), &locks);
     let mut set = |mode, bytes| shard.change(request(ino, range(mode, bytes)));
     assert_eq!(set(Shared, (1 << 20, 1 << 20)), Err(Errno::NOLCK));
-    assert_eq!(set(Unlock, (1, 1)), Err(Errno::NOLCK));
+    assert_eq!(set(Unlock, (1, 1)), Ok(Detail::Done));
+    assert_eq!(set(Exclusive, (5, 5)), Err(Errno::NOLCK));
     assert_eq!(set(Unlock, (2, 2)), Ok(Detail::Done));
     assert_eq!(set(Shared, (0, u64::MAX)), Ok(Detail::Done));
+}
+
+#[test]
+fn unlocks_cannot_split_ranges_without_end() {
+    let (mut shard, ino) = with_file();
+    let mut locks = shard.records().locks(ino);
+    let claim = |at: u64| Claim { session: SESSION, lock: range(Shared, (4 * at, 4 * at + 2)) };
+    locks.held = (0..128 * 1024).map(claim).collect();
+    shard.records().put(Space::Locks.of(ino), &locks);
+    assert_eq!(shard.change(request(ino, range(Unlock, (1, 1)))), Err(Errno::NOLCK));
+    assert_eq!(shard.change(request(ino, range(Unlock, (0, u64::MAX)))), Ok(Detail::Done));
 }
