@@ -19,7 +19,7 @@ and older descriptors that read through the cache give `EIO`.
 ## F4+: a file that has not changed
 
 A review (a model) counted that cost as a bug. It is now spared while the file has the [version that it had at the loss](bug-f13-a-job-read-on-after-losing-its-lock.md#f13-mappings), and no handle on the node can store.
-The old holder can then reach only bytes that it could have seen under its lock. `holders::a_file_whose_lock_was_lost_can_be_mapped_and_run_by_others_until_it_changes` shows it.
+The old holder can then reach only bytes that it could have seen under its lock. `holders::a_file_whose_lock_was_lost_can_be_mapped_and_run_by_others_until_it_changes` failed before.
 
 The cost stays for a file that has changed, or whose fenced handle can read and write. The review's idea, a fresh node id for new opens, was not built:
 sizes, purges and twins are all kept under a file's own id, and the supervisor's table has room for no other.

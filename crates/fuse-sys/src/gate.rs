@@ -36,7 +36,8 @@ const DESCRIPTORS_MAX: u64 = 1 << 20;
 const TAKEN_AT_ONCE: usize = 64;
 /// Where an answer has its error, from Linux 6.14 on.
 const ERROR_SHIFT: u32 = 24;
-const IGNORE: u32 = libc::FAN_MARK_ADD | libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
+const IGNORE: u32 =
+    libc::FAN_MARK_ADD | libc::FAN_MARK_IGNORED_MASK | libc::FAN_MARK_IGNORED_SURV_MODIFY;
 
 pub struct Gate(OwnedFd);
 

@@ -246,7 +246,8 @@ fn job_with_mapping(farm: &Farm) -> Job {
 lock, list = (open(os.environ['tree'] + name) for name in ('/lock', '/list'))
 fcntl.flock(lock, fcntl.LOCK_EX); pages = mmap.mmap(list.fileno(), 0, prot=mmap.PROT_READ)
 for line in open(0): print(int(pages[:5] != line[:5].encode()), flush=True)";
-    let mut job = Job::start(farm, &["sh", "-c", "python3 -c \"$0\"; echo 1; cat >/dev/null", program]);
+    let mut job =
+        Job::start(farm, &["sh", "-c", "python3 -c \"$0\"; echo 1; cat >/dev/null", program]);
     assert!(job.can("saved"));
     job
 }

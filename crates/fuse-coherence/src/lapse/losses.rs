@@ -3,7 +3,10 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::{fd::{BorrowedFd, OwnedFd}, unix::fs::FileExt},
+    os::{
+        fd::{BorrowedFd, OwnedFd},
+        unix::fs::FileExt,
+    },
 };
 
 use baton_host::Map;
@@ -53,7 +56,9 @@ impl Caches {
             }
             match write_record(files) {
                 Ok(record) => watch.keep(LOSSES, Some(record)),
-                Err(error) => tracing::warn!(%error, "a reload would let a job that has lost a lock load on"),
+                Err(error) => {
+                    tracing::warn!(%error, "a reload would let a job that has lost a lock load on")
+                }
             }
         }
         loss
@@ -86,6 +91,7 @@ fn read_record(record: BorrowedFd) -> io::Result<Map<Ino, AtLoss>> {
     let record = File::from(record.try_clone_to_owned()?);
     let mut pairs = vec![[0u64; 2]; record.metadata()?.len() as usize / size_of::<[u64; 2]>()];
     record.read_exact_at(pairs.as_mut_bytes(), 0)?;
-    let file = |content_version| AtLoss { content_version, is_inherited: false, is_unmapped: false };
+    let file =
+        |content_version| AtLoss { content_version, is_inherited: false, is_unmapped: false };
     Ok(pairs.into_iter().map(|[ino, version]| (Ino(ino), file(version))).collect())
 }

@@ -161,8 +161,15 @@ impl Filesystem {
         // A cached read would have the pages purged after each of a mapping's write-backs.
         let is_mapped = self.caches.with_inode(attr.ino, |it| it.spares_pages()) == Some(true);
         // Its pages would be the end of a job that has lost a lock, and has it mapped.
-        let is_guarded = self.caches.at_loss(attr.ino).is_some_and(|it| it.content_version < attr.content_version);
-        flags.writes() || is_hot || is_mapped || is_guarded || self.client.trust_attr(attr).is_none()
+        let is_guarded = self
+            .caches
+            .at_loss(attr.ino)
+            .is_some_and(|it| it.content_version < attr.content_version);
+        flags.writes()
+            || is_hot
+            || is_mapped
+            || is_guarded
+            || self.client.trust_attr(attr).is_none()
     }
 
     pub(super) async fn fsync(self: &Rc<Self>, request: &Request, handle: u64) -> Result {

@@ -310,7 +310,9 @@ impl Filesystem {
     async fn inspect(&self, caller: u32, purpose: Purpose) -> Result {
         let why = match self.find_holder(caller, purpose).await {
             Ok(None) => return Ok(()),
-            Ok(Some(process)) => format!("process {process} has lost a lock, and not closed its file"),
+            Ok(Some(process)) => {
+                format!("process {process} has lost a lock, and not closed its file")
+            }
             Err(error) => format!("cannot tell whether the caller has lost a lock: {error}"),
         };
         tracing::warn!(pid = caller, "EIO: {why}");

@@ -19,10 +19,7 @@ use crate::ops::{Filesystem, Result};
 
 impl Filesystem {
     /// Call it once the bytes for its pages have been read. True if even a fenced handle may see them.
-    pub(in crate::ops) async fn clear_for_pages(
-        &self,
-        request: &Request,
-    ) -> Result<bool> {
+    pub(in crate::ops) async fn clear_for_pages(&self, request: &Request) -> Result<bool> {
         let ino = request.ino;
         let Some(at_loss) = self.caches.at_loss(ino) else { return Ok(false) };
         let clearing = async {
