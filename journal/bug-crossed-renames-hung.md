@@ -1,10 +1,25 @@
-# Crossed: renames and an unlink on two nodes hung for over a minute (open)
+# Crossed: a rename and a removal on two nodes hung for over a minute
 
 **Found by** the fault trial `two_nodes_return_with_older_disks`, once (`BATON_SEED=7788330992399934519`).
 
-**How it showed.** Three seconds after two nodes had come back, an exchange of two names on one node and an unlink of one of them on another hung. Both mounts logged a wait for their kernels to make way for another node's change.
+**How it showed.** Three seconds after two nodes had come back, an exchange of two names on one node and a removal of one of them on another hung. Both mounts logged a wait for their kernels to make way for another node's change.
 One call gave up on its shard after 75 s. No answer was wrong.
 
-**Cause,** which is a guess. A file's rename now [waits for a push](bug-names-6-an-open-files-old-path.md) to the mounts that have it open. That needs a directory's lock there, whose holder may be waiting for the rename, and the wait had no bound.
+**Cause.** A mount answers a push after 0.2 s, finished or not, and the leader repeats it. Each repeat started the work afresh, so work that always takes longer never counted as done.
+A [directory's removal](bug-names-2-getcwd-in-a-removed-directory.md) that meets a lock scans `/proc`, which takes that long on a busy machine. A rename that crosses the removal has such a lock, and keeps it while it waits in the same way.
+A round trip of 0.2 s did the same with no lock at all. So did a kept lock for [an open file's rename](bug-names-6-an-open-files-old-path.md), whose limit of 2 s began anew at each repeat.
 
-**Change.** Such a push is given up after `PUSH_LIMIT`, like a new owner's. `/proc` can then show the old path. The hang has not been reproduced, so it is not known to be cured, and there is no test.
+**How it was traced.** Six threads on three mounts made, removed, renamed and exchanged two names. With files nothing waited in 60 s, and with directories nothing hung in 100 s.
+With 220 ms added to each scan, they hung for 75 s in the first round, with the trial's lines in the logs. The trial's own logs had not been kept.
+
+**A wrong guess.** The file's rename was blamed first, and its push was given a limit at the leader. But no such push lasts the 4 s after which a wait is logged, and the trial has one word for `unlink` and `rmdir`. That limit is gone again.
+
+**Fix.** A repeat joins the work that the first attempt began (`client/src/push.rs`). Only a number tells it from the news of a later move, so a move or removal is now pushed as the settlement of a notice, which has one. No format changes.
+A new owner's push still starts afresh, and has its limit at the leader. Besides, a mount keeps no file's renamer waiting while any change of its own waits for others. That held only for its renames of files.
+
+| Option | Why not |
+|---|---|
+| A limit for every push | `getcwd` would be old on any mount that is merely slow. |
+| Join by the directory alone | Work that began before a second move would answer for it. |
+
+**Tests.** `coherence`: `crossings::a_removal_returns_*` and `crossings::an_open_files_rename_returns_*`. Each took 75 s before, the second with the leader's limit taken out.

@@ -147,6 +147,7 @@ struct Mount {
 
     /// The two names of each rename in flight.
     renames: RefCell<Vec<[Token; 2]>>,
+    pushes: RefCell<push::Unfinished>,
 
     files: RefCell<files::Files>,
     waiters: RefCell<lock_waits::Waiters>,
@@ -186,6 +187,7 @@ impl Client {
             scans: RefCell::default(),
             walk_ahead: RefCell::default(),
             renames: RefCell::default(),
+            pushes: RefCell::default(),
             files: RefCell::default(),
             waiters: RefCell::default(),
             survey: Cell::default(),

@@ -11,6 +11,7 @@ mod bystanders;
 #[path = "../common/mod.rs"]
 mod common;
 mod creates;
+mod crossings;
 mod evictions;
 mod falls;
 mod former_names;

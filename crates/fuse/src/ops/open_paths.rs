@@ -38,7 +38,7 @@ type Followed = Shared<oneshot::Receiver<()>>;
 pub(super) struct OpenPaths {
     /// The number of each open file's last rename, and what ends when the kernel has followed that.
     last: RefCell<Map<Ino, (u64, Followed)>>,
-    /// How many renames of ours are waiting for other mounts.
+    /// How many changes of ours are waiting for other mounts.
     announcing: Cell<usize>,
 }
 
@@ -65,8 +65,15 @@ impl Filesystem {
         let back = swapped.map(|ino| push(ino, [to.clone(), from.clone()], Some(moved.ino)));
         // Until the reply, the kernel has the old names.
         let _closure = self.caches.close(&places.map(|(dir, _)| dir));
+        let pushes = back.into_iter().chain([push(moved.ino, [from, to], swapped)]);
+        self.announcing(join_all(pushes)).await;
+    }
+
+    /// Waits for other mounts, with a directory's lock. They may be waiting for us likewise, so meanwhile we keep
+    /// no file's renamer waiting.
+    pub(super) async fn announcing(&self, pushes: impl Future) {
         self.open_paths.announcing.update(|it| it + 1);
-        join_all(back.into_iter().chain([push(moved.ino, [from, to], swapped)])).await;
+        pushes.await;
         self.open_paths.announcing.update(|it| it - 1);
     }
 

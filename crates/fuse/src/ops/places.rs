@@ -17,7 +17,6 @@ use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name},
     timing::{PUSH_LIMIT, SURVEY_EVERY},
-    token::Lasting,
 };
 use futures::{StreamExt, future::join_all, stream};
 
@@ -56,7 +55,7 @@ impl Filesystem {
 
     /// Has other mounts follow our own move or removal of these directories, while the kernel holds its locks for that.
     pub(super) async fn announce_move(&self, dirs: &[Ino]) {
-        join_all(dirs.iter().map(|dir| self.client.push(*dir, Lasting::Place))).await;
+        self.announcing(join_all(dirs.iter().map(|dir| self.client.push_place(*dir)))).await;
     }
 
     /// Another mount has moved or removed this directory. A push that takes long is repeated, and must not start afresh.

@@ -252,9 +252,7 @@ impl Leader {
 
     /// A silent mount is not revoked: that would not make its kernel let go of these.
     async fn push_to(&self, node: NodeId, push: Push) {
-        // These need a lock of the kernel's, whose holder may be waiting for this very change.
-        let is_bounded =
-            push.0.iter().all(|(_, what)| matches!(what, Lasting::Owner | Lasting::Renamed { .. }));
+        let is_of_owners = push.0.iter().all(|(_, what)| *what == Lasting::Owner);
         let began = self.host().now();
         let (mut silences, mut heard) = (0, began);
         // Attempts fail at once while a mount is reloading.
@@ -266,7 +264,7 @@ impl Leader {
             };
             (silences, heard) = (0, self.host().now());
             self.acquaintances.borrow_mut().mute.remove(&node);
-            if is_done || is_bounded && self.host().now() - began >= PUSH_LIMIT {
+            if is_done || is_of_owners && self.host().now() - began >= PUSH_LIMIT {
                 return;
             }
         }
