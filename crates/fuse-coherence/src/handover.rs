@@ -32,7 +32,7 @@ pub struct Handover {
 }
 
 impl Handover {
-    pub fn after_crash(door: u64, entries: &[Entry], callers: Set<u32>, issued: u64) -> Self {
+    pub fn after_crash(door: u64, entries: &[Entry], callers: Set<u32>, last_tries: &[u32], issued: u64) -> Self {
         let nodes = Nodes::after_crash(entries, &callers, issued);
         let mut inodes = Map::from_iter([(Ino::ROOT, Inode::root())]);
         for entry in entries {
@@ -57,7 +57,8 @@ impl Handover {
                 inode.announced_version = *version;
             }
         }
-        let (victims, (twins, retries)) = (Victims::after_crash(entries), Default::default());
+        let (victims, retries) = (Victims::after_crash(entries), Retries::after_crash(last_tries));
+        let twins = Twins::default();
         Self { door, inodes, nodes, twins, victims, retries, callers, sure_until: 0 }
     }
 }
@@ -100,7 +101,7 @@ impl Caches {
             nodes: self.nodes.borrow().clone(),
             twins: self.twins.borrow().clone(),
             victims: self.victims.borrow().clone(),
-            retries: self.retries.borrow().clone(),
+            retries: self.retries.borrow().hand_over(self.host.level().get()),
             callers: self.callers.borrow().clone(),
             sure_until: if self.host.level().get() >= baton_wire::Level(8) {
                 self.sure_until().0

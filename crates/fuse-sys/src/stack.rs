@@ -300,18 +300,22 @@ pub fn is_yielding(thread: u32) -> bool {
 }
 
 pub fn is_renaming(thread: Subject) -> Seen<bool> {
-    Ok(Stack(thread.read("stack")?).is_in_rename())
+    shows(thread, Stack::is_in_rename)
 }
 
 pub fn is_changing_name(thread: Subject) -> Seen<bool> {
-    thread.read("stack").map(|it| ["rename", "rmdir"].iter().any(|call| it.contains(call)))
+    shows(thread, |it| it.0.contains("rename") || it.0.contains("rmdir"))
 }
 
 pub fn is_setting_attributes(thread: Subject) -> Seen<bool> {
-    match thread.read("stack")? {
-        stack if stack.contains(" fuse_do_setattr+") => Ok(true),
+    shows(thread, |it| it.0.contains(" fuse_do_setattr+"))
+}
+
+fn shows(thread: Subject, sign: impl Fn(&Stack) -> bool) -> Seen<bool> {
+    match Stack(thread.read("stack")?) {
+        stack if sign(&stack) => Ok(true),
         // One that is on a CPU shows nothing, or a part.
-        stack if stack.is_empty() || thread.read("stack")? != stack => Err(Unseen::CannotTell),
+        Stack(stack) if stack.is_empty() || thread.read("stack")? != stack => Err(Unseen::CannotTell),
         _ => Ok(false),
     }
 }

@@ -37,12 +37,15 @@ pub fn salvage(
     now: Time,
 ) -> io::Result<Option<Handover>> {
     let Some((features, door)) = pages.heading() else { return Ok(None) };
-    let mut queue = queue::take_over(device, daemon)?;
-    for entry in pages.entries() {
-        if let Entry::SentBack { thread } = entry {
-            queue.fail_last_try(device, thread);
+    let queue = queue::take_over(device, daemon)?;
+    let last_try = |entry| match entry {
+        Entry::SentBack { thread } if !queue.failed.contains(&thread) => {
+            let seen = look::at_blocking(thread, stack::is_changing_name);
+            matches!(seen, Ok(true) | Err(look::Unseen::CannotTell)).then_some(thread)
         }
-    }
+        _ => None,
+    };
+    let last_tries = Vec::from_iter(pages.entries().filter_map(last_try));
     let requests = Vec::from(queue.kept);
     // No release would ever come for such a handle.
     let is_unborn = |entry: &Entry| matches!(entry, Entry::Handle { opened_by, .. } if queue.unanswered.contains(opened_by));
@@ -96,7 +99,7 @@ pub fn salvage(
     let absences = pages.absences.places();
     Ok(Some(Handover {
         features,
-        caches: baton_fuse_coherence::Handover::after_crash(door, &entries, callers, unused_number),
+        caches: baton_fuse_coherence::Handover::after_crash(door, &entries, callers, &last_tries, unused_number),
         handles: ops::Handover {
             files,
             listings: Listings::after_crash(unused_number),

@@ -209,6 +209,10 @@ impl Filesystem {
                 self.note_debt(ino);
             }
         }
+        for thread in self.caches.retries.borrow().threads() {
+            self.refusals.inherit(thread, self.host().now());
+            self.turns.refused(thread);
+        }
         self.caches.inherit_writers();
         self.caches.review_stakes(&self.client);
         self.review_debts();
@@ -353,10 +357,6 @@ impl Filesystem {
             Op::Interrupt { unique } => self.interrupt(unique),
             Op::Refused(error) => Err(error),
             op if request.ino == DOOR => self.at_the_door(request, op),
-            Op::Remove { .. } | Op::Rename(..) if self.caches.may_predate_crash(request.pid) => {
-                // The kernel looks the names up again.
-                Err(Errno::STALE)
-            }
             Op::Lookup(name) => self.lookup(request, &name).await,
             Op::GetAttr(args) => self.get_attr(request, &args).await,
             Op::SetAttr(args) => Box::pin(self.set_attr(request, &args)).await,

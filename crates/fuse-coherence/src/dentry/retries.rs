@@ -15,7 +15,7 @@ use std::time::Duration;
 use baton_fuse_proto::request::{Node, Request};
 use baton_fuse_sys::stack::Stack;
 use baton_host::{Map, Time};
-use baton_wire::fs::Name;
+use baton_wire::{Level, Since, fs::Name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Caches, node_id::nodes::hash};
@@ -40,7 +40,7 @@ pub struct Retry {
     doomed: Option<(u64, bool)>,
     stand_ins: u8,
     /// The hashes of those names without their directories.
-    #[serde(skip)]
+    #[serde(with = "Since::<8>")]
     spellings: Vec<u64>,
     /// The call seems to have ended in the kernel.
     #[serde(skip)]
@@ -52,7 +52,13 @@ pub struct Retry {
 impl Retry {
     /// Whether a change of these names is taken for the second try, whose `ESTALE` a program would see.
     pub fn is_for(&self, places: &[(Node, &Name)]) -> bool {
-        !self.seems_over && self.names.iter().map(|it| it.0).eq(places.iter().map(|it| hash(*it)))
+        let has_names = self.names.iter().map(|it| it.0).eq(places.iter().map(|it| hash(*it)));
+        !self.seems_over && (has_names || self.predates_crash())
+    }
+
+    /// A crashed daemon sent it back, so its names are not known.
+    pub fn predates_crash(&self) -> bool {
+        self.names == [(NOWHERE, false)]
     }
 
     pub fn has_no_lifetime(&self, place: (Node, &Name)) -> bool {
@@ -65,6 +71,23 @@ impl Retry {
 }
 
 impl Retries {
+    pub(crate) fn after_crash(threads: &[u32]) -> Self {
+        let retry = Retry { names: vec![(NOWHERE, false)], ..Retry::default() };
+        Self(threads.iter().map(|thread| (*thread, retry.clone())).collect())
+    }
+
+    pub(crate) fn hand_over(&self, level: Level) -> Self {
+        let mut copy = self.clone();
+        if level < Level(8) {
+            copy.0.values_mut().for_each(|retry| retry.spellings.clear());
+        }
+        copy
+    }
+
+    pub fn threads(&self) -> Vec<u32> {
+        self.0.keys().copied().collect()
+    }
+
     fn expect(&mut self, thread: u32, places: &[(Node, &Name)], removes: bool, now: Time) {
         let names: Vec<_> = places.iter().map(|place| (hash(*place), false)).collect();
         let doomed = names.last().copied().filter(|_| removes);
@@ -232,6 +255,16 @@ mod tests {
             assert!(retries.withholds(from) && retries.withholds(to));
             let retry = retries.take(1);
             assert!(retry.has_no_lifetime(from) && retry.kills_nothing_at(to));
+        }
+    }
+
+    #[test]
+    fn a_second_try_is_known_in_another_directory_after_a_reload() {
+        let (mut retries, name) = (Retries::default(), Name::new(b"d").unwrap());
+        retries.expect(1, &[(Node(1), &name)], true, Time(0));
+        for (level, side) in [(Level(7), None), (Level(8), Some(0))] {
+            let next: Retries = Level::decode(&level.encode(&retries.hand_over(level))).unwrap();
+            assert_eq!(next.elsewhere(1, (Node(2), &name)), side);
         }
     }
 

@@ -14,7 +14,7 @@ use baton_fuse_proto::{
     abi::{RESENT, flag},
     request::{self, Op, Request},
 };
-use baton_fuse_sys::{caller, connection::BUFFER_LEN, device::Device, look, stack};
+use baton_fuse_sys::{caller, connection::BUFFER_LEN, device::Device};
 use baton_wire::Errno;
 use bytes::Bytes;
 use rustix::{
@@ -37,6 +37,8 @@ pub struct Queue {
     pub lost_pages: Vec<u64>,
     /// The numbers of all that the daemon had not answered.
     pub unanswered: baton_host::Set<u64>,
+    /// The threads that have been given an error.
+    pub failed: baton_host::Set<u32>,
 }
 
 /// Empties the kernel's queue. It returns once the dead daemon has let go of its data directory and
@@ -68,7 +70,7 @@ pub fn take_over(device: &Device, daemon: Option<(u32, &OwnedFd)>) -> io::Result
             return Err(io::Error::other("the dead daemon is stuck in the kernel"));
         }
         if began.elapsed() > STUCK_AFTER {
-            queue.fail_oldest(device, |_| true);
+            queue.fail_oldest(device);
         }
     }
 }
@@ -85,17 +87,10 @@ fn read(device: &Device, buffer: &mut [u8]) -> io::Result<Option<Bytes>> {
 }
 
 impl Queue {
-    /// The successor sends a rename or a removal back whose lookups it has not seen. This thread has no try left for that.
-    pub fn fail_last_try(&mut self, device: &Device, thread: u32) {
-        if look::at_blocking(thread, stack::is_changing_name) == Ok(true) {
-            self.fail_oldest(device, |request| request.pid == thread);
-        }
-    }
-
-    fn fail_oldest(&mut self, device: &Device, such: impl Fn(&Request) -> bool) {
+    fn fail_oldest(&mut self, device: &Device) {
         let oldest = self.kept.iter().enumerate().find_map(|(at, message)| {
             let (request, op) = request::decode(message)?;
-            (can_fail(&request, &op) && such(&request)).then_some((at, request, op))
+            can_fail(&request, &op).then_some((at, request, op))
         });
         if let Some((at, request, op)) = oldest {
             self.kept.remove(at);
@@ -110,6 +105,7 @@ impl Queue {
             self.lost_pages.push(io.handle);
         }
         tracing::warn!(pid = request.pid, ino = %request.ino, "EIO: the daemon crashed during this call");
+        self.failed.insert(request.pid);
         device.fail(request.unique, Errno::IO);
     }
 }

@@ -44,6 +44,11 @@ impl Refusals {
         self.caches.enter_refusal(request.pid, true);
     }
 
+    pub fn inherit(&self, thread: u32, now: Time) {
+        self.threads.borrow_mut().insert(thread, (now, Ino::default()));
+        self.caches.enter_refusal(thread, true);
+    }
+
     pub fn has_refused(&self, request: &Request) -> bool {
         self.threads.borrow().get(&request.pid).is_some_and(|(_, ino)| *ino == request.ino)
     }

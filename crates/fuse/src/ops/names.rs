@@ -344,7 +344,21 @@ impl Filesystem {
         self.answer_entry(request, name, Some(&attr), Occasion::Made, &[])
     }
 
+    /// Whether a change must be sent back, since a crashed daemon may have answered its lookups.
+    /// It fails if that daemon had sent it back already: the kernel has no third try.
+    fn must_walk_again(&self, request: &Request) -> Result<bool> {
+        let must = self.caches.may_predate_crash(request.pid);
+        if must && self.caches.retries.borrow_mut().take(request.pid).predates_crash() {
+            tracing::warn!(pid = request.pid, "EIO: the daemon crashed during this call");
+            self.refusals.end_call(request.pid);
+            self.turns.end(request.pid);
+            return Err(Errno::IO);
+        }
+        Ok(must)
+    }
+
     pub(super) async fn remove(&self, request: &Request, name: &Name, directory: bool) -> Result {
+        let must_walk_again = self.must_walk_again(request)?;
         let (place, retry) =
             ((request.node, name), self.caches.retries.borrow_mut().take(request.pid));
         let victim = self.victim(request, place, &retry).filter(|_| directory);
@@ -354,8 +368,10 @@ impl Filesystem {
         let remove =
             |victim| self.client.remove(request.ino, name, directory, victim, request.caller);
         let acts = [Act::ChangeName(request.ino, name)];
-        let removed =
-            self.if_allowed(request, &acts, || self.sparing(request, victim, remove)).await;
+        let removed = match must_walk_again {
+            true => Err(Errno::STALE),
+            false => self.if_allowed(request, &acts, || self.sparing(request, victim, remove)).await,
+        };
         let removed = self.keep_workplaces(request, &[place], removed).await;
         if removed == Err(Errno::STALE) && directory {
             self.caches.expect_retry(request, &[place], true).await;
@@ -396,7 +412,10 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
         let moves = self.moves(request, places, mode);
-        let mut notices = self.try_turn(request, &places, &moves).await;
+        let mut notices = match self.must_walk_again(request)? {
+            true => None,
+            false => self.try_turn(request, &places, &moves).await,
+        };
         let leaving = places.iter().take(1 + usize::from(mode == RenameMode::Exchange));
         let leaving = leaving.filter(|_| notices.is_some());
         let own = join_all(leaving.map(|it| self.take_own_notice(request, *it))).await;
