@@ -7,7 +7,7 @@ One call gave up on its shard after 75 s. No answer was wrong.
 
 **Cause.** A mount answers a push after 0.2 s, finished or not, and the leader repeats it. Each repeat started the work afresh, so work that always takes longer never counted as done.
 A [directory's removal](bug-names-2-getcwd-in-a-removed-directory.md) that meets a lock scans `/proc`, which takes that long on a busy machine. A rename that crosses the removal has such a lock, and keeps it while it waits in the same way.
-A round trip of 0.2 s did the same with no lock at all. So did a kept lock for [an open file's rename](bug-names-6-an-open-files-old-path.md), whose limit of 2 s began anew at each repeat.
+A kept lock did the same to [an open file's rename](bug-names-6-an-open-files-old-path.md), whose limit of 2 s began anew at each repeat.
 
 **How it was traced.** Six threads on three mounts made, removed, renamed and exchanged two names. With files nothing waited in 60 s, and with directories nothing hung in 100 s.
 With 220 ms added to each scan, they hung for 75 s in the first round, with the trial's lines in the logs. The trial's own logs had not been kept.
@@ -23,3 +23,4 @@ A new owner's push still starts afresh, and has its limit at the leader. Besides
 | Join by the directory alone | Work that began before a second move would answer for it. |
 
 **Tests.** `coherence`: `crossings::a_removal_returns_*` and `crossings::an_open_files_rename_returns_*`. Each took 75 s before, the second with the leader's limit taken out.
+A first form of the first had a round trip of 0.2 s and no lock, and passed without the fix.

@@ -1,4 +1,4 @@
-# reloads-6: a directory's rename waits with no limit for a background job on another node (partly open)
+# reloads-6: a directory's rename waits with no limit for a background job on another node
 
 **Found by** an outside tester of reloads (a model).
 
@@ -13,9 +13,13 @@
 A time limit would bring back a false `ENOENT` from `getcwd`. A lower niceness would not help a job whose whole control group is starved. Neither was built.
 
 **That caused a worse bug** (syncs-2), which a tester of the fix (a model) found. A child that is born during a loan must not stay real-time, and the kernel then resets its niceness too. So idle jobs' children ran at the ordinary priority for good.
-Only threads that have the ordinary policy and niceness now get loans. That leaves this bug open for jobs of low priority, as in the tester's case.
+For a while only threads of the ordinary policy and niceness got loans, which left the tester's case open.
 To mend such children afterwards would miss one whose parent is put off in the middle of its `fork`, so that was not built.
 
-**Cost.** A program can see that policy during the loan. A kernel that gives the job's control group no real-time budget refuses it.
+**Fix.** The kernel's own priority inheritance. A real-time thread of ours waits for a futex that names the starved thread as its owner (`FUTEX_LOCK_PI`). That raises only the priority in effect: the thread's policy and niceness stay,
+and a child starts from those. The lender's timer cannot take a shared processor back from its equal, so a helper of a higher priority demotes the lender after 0.3 ms.
 
-**Tests.** `coherence`: `latecomers::a_starved_thread_does_not_hold_up_others_in_its_directory` and `sleepers::a_move_does_not_wait_long_for_a_starved_walker`. They passed with loans for all, and are expected to fail now. No test shows a loan to an ordinary thread.
+**Cost.** A thread of the daemon's for each loan. A daemon that may not be real-time makes none.
+
+**Tests.** `coherence`: `latecomers::a_starved_thread_does_not_hold_up_others_in_its_directory` and `sleepers::a_move_does_not_wait_long_for_a_starved_walker`, which failed before.
+`sleepers::the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority` guards against syncs-2.

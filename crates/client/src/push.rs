@@ -7,7 +7,10 @@ use baton_wire::{
     timing::{PATIENCE, PUSH_LIMIT},
     token::{Lasting, Push, RANK_SHIFT},
 };
-use futures::{FutureExt, future::{LocalBoxFuture, Shared, join_all}};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, Shared, join_all},
+};
 
 use crate::{Client, recall::ANSWER_WITHIN};
 

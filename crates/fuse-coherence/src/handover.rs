@@ -32,7 +32,13 @@ pub struct Handover {
 }
 
 impl Handover {
-    pub fn after_crash(door: u64, entries: &[Entry], callers: Set<u32>, last_tries: &[u32], issued: u64) -> Self {
+    pub fn after_crash(
+        door: u64,
+        entries: &[Entry],
+        callers: Set<u32>,
+        last_tries: &[u32],
+        issued: u64,
+    ) -> Self {
         let nodes = Nodes::after_crash(entries, &callers, issued);
         let mut inodes = Map::from_iter([(Ino::ROOT, Inode::root())]);
         for entry in entries {

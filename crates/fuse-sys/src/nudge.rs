@@ -1,25 +1,23 @@
-//! Lending a processor to a starved thread that others are waiting for, as priority inheritance would.
+//! Lending a processor to a starved thread that others are waiting for, by priority inheritance.
 //!
-//! The thread has only a step in the kernel left to take. So it is made real-time for a moment, by a helper of a
-//! higher priority still, which nothing but the daemon's death can keep from putting the old policy back.
+//! The thread has only a step in the kernel left to take. A real-time helper waits for a futex that names it as the
+//! owner. Its own policy and niceness stay as they are, its children inherit nothing, and the loan ends with the daemon.
 
 use std::{
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, atomic::AtomicU32, mpsc},
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use futures::channel::oneshot;
-use rustix::process::{Pid, getpriority_process};
+use rustix::thread::{futex, gettid};
 
 use crate::{
     aside::set_policy,
     caller::{self, State},
 };
 
-const LOAN: Duration = Duration::from_micros(100);
-/// A child that is born meanwhile must not stay real-time.
-const LENT: libc::c_int = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
+const LOAN: Duration = Duration::from_micros(300);
 
 static HELPER: LazyLock<Arc<baton_os::Pool>> =
     LazyLock::new(|| baton_os::Pool::new("fuse-nudge".into(), 1));
@@ -30,44 +28,33 @@ pub async fn nudge(threads: Vec<u32>) {
         if set_policy(0, libc::SCHED_FIFO, 2) {
             let starved =
                 threads.into_iter().filter(|it| caller::state(*it) == Some(State::Runnable));
-            starved.for_each(|thread| lend(thread as libc::pid_t));
+            starved.for_each(lend);
         }
         let _nobody_waits = done.send(());
     }));
     let _either_way = is_done.await;
 }
 
-fn lend(thread: libc::pid_t) {
-    if is_ordinary(thread) && set_policy(thread, LENT, 1) {
+/// The lender could not take a shared processor back from its equal. So the caller, which outranks both, demotes it.
+fn lend(borrower: u32) {
+    let ((ready, is_ready), (demoted, is_demoted)) = (mpsc::channel(), mpsc::channel::<()>());
+    let _or_no_loan = thread::Builder::new().spawn(move || {
+        if set_policy(0, libc::SCHED_FIFO, 1) && ready.send(gettid()).is_ok() {
+            wait_for(borrower);
+            // Until then its id must not pass to another thread.
+            let _ = is_demoted.recv();
+        }
+    });
+    if let Ok(lender) = is_ready.recv() {
         thread::sleep(LOAN);
-        if policy(thread) == LENT {
-            set_policy(thread, libc::SCHED_OTHER, 0);
-        }
+        set_policy(lender.as_raw_nonzero().get(), libc::SCHED_OTHER, 0);
     }
+    drop(demoted);
 }
 
-/// A child that is born during a loan gets the ordinary policy and niceness, so its parent must have no others.
-fn is_ordinary(thread: libc::pid_t) -> bool {
-    policy(thread) == libc::SCHED_OTHER && getpriority_process(Pid::from_raw(thread)) == Ok(0)
-}
-
-fn policy(thread: libc::pid_t) -> libc::c_int {
-    // SAFETY: the call takes no address.
-    unsafe { libc::syscall(libc::SYS_sched_getscheduler, thread) as libc::c_int }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_thread_whose_children_would_lose_its_priority_gets_no_loan() {
-        let ways: [fn() -> bool; 2] = [
-            || set_policy(0, libc::SCHED_IDLE, 0),
-            || rustix::process::setpriority_process(None, 19).is_ok(),
-        ];
-        for lower in ways {
-            assert!(thread::spawn(move || lower() && !is_ordinary(0)).join().unwrap());
-        }
+fn wait_for(owner: u32) {
+    let end = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + LOAN;
+    if let Ok(end) = end.try_into() {
+        let _times_out = futex::lock_pi(&AtomicU32::new(owner), futex::Flags::empty(), Some(&end));
     }
 }

@@ -315,7 +315,9 @@ fn shows(thread: Subject, sign: impl Fn(&Stack) -> bool) -> Seen<bool> {
     match Stack(thread.read("stack")?) {
         stack if sign(&stack) => Ok(true),
         // One that is on a CPU shows nothing, or a part.
-        Stack(stack) if stack.is_empty() || thread.read("stack")? != stack => Err(Unseen::CannotTell),
+        Stack(stack) if stack.is_empty() || thread.read("stack")? != stack => {
+            Err(Unseen::CannotTell)
+        }
         _ => Ok(false),
     }
 }

@@ -99,7 +99,13 @@ pub fn salvage(
     let absences = pages.absences.places();
     Ok(Some(Handover {
         features,
-        caches: baton_fuse_coherence::Handover::after_crash(door, &entries, callers, &last_tries, unused_number),
+        caches: baton_fuse_coherence::Handover::after_crash(
+            door,
+            &entries,
+            callers,
+            &last_tries,
+            unused_number,
+        ),
         handles: ops::Handover {
             files,
             listings: Listings::after_crash(unused_number),

@@ -2,33 +2,31 @@
 
 use std::{
     fs::{self, File},
-    path::Path,
     time::{Duration, Instant},
 };
 
 use crate::{
-    common::{Cluster, jam::Listing},
+    common::{Cluster, jam::Listing, starved::restart_with_mock_proc},
     names::directory,
-    places::Program,
 };
 
 /// Far less than the 75 s after which a caller gives up on its shard.
 const LIMIT: Duration = Duration::from_secs(40);
 
-/// Each question that another mount asks then takes longer than one attempt at a push.
+/// The other mount is behind a lock, so it looks who works there. That takes longer than one attempt at a push.
 #[test]
-fn a_removal_returns_though_other_mounts_are_slow_to_follow_it() {
+fn a_removal_returns_though_another_mount_is_slow_to_follow_it() {
     let cluster = Cluster::up();
-    fs::create_dir(cluster.mount(0).join("shot")).unwrap();
-    let others = [1, 2].map(|node| cluster.mount(node));
-    let idlers = others.each_ref().map(|top| Program::within(&top.join("shot")));
-    cluster.dev("delay", &["--round-trip-ms=200"]);
+    restart_with_mock_proc(&cluster, 0);
+    let [here, there] = directory(&cluster, 0);
+    ["wip/shot", "final"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+    let _found = File::open(here.join("wip/shot")).unwrap();
+    let _jam = Listing::of(&here.join("wip"));
+    fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap();
+    fs::write(cluster.dir().join("busy"), "").unwrap();
     let began = Instant::now();
-    fs::remove_dir(cluster.mount(0).join("shot")).unwrap();
+    fs::remove_dir(there.join("final/shot")).unwrap();
     assert!(began.elapsed() < LIMIT);
-    for (idler, top) in idlers.iter().zip(&others) {
-        assert_eq!(idler.path(top), Path::new("shot (deleted)"));
-    }
 }
 
 #[test]

@@ -262,3 +262,32 @@ fn a_move_waits_for_a_walker_that_is_on_a_processor_and_does_not_get_on() {
     drop(stalled);
     mover.join().unwrap();
 }
+
+/// The daemon is shown a thread that seems starved, and so keeps lending it a processor while it forks.
+#[test]
+fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 0);
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir(there.join("blue")).unwrap();
+    let _idler = Program::within(&here.join("blue"));
+    let (asked, has_asked) = std::sync::mpsc::channel();
+    let job = || {
+        rustix::process::setpriority_process(None, 19).unwrap();
+        let _starved = Starved::on_its_processor(&cluster);
+        assert!(!here.join("absent").exists());
+        asked.send(()).unwrap();
+        // SAFETY: the call takes no address.
+        let policy = || unsafe { libc::sched_getscheduler(0) };
+        let priority = move || (policy(), rustix::process::getpriority_process(None));
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(3) {
+            assert_eq!(thread::spawn(priority).join().unwrap(), (libc::SCHED_OTHER, Ok(19)));
+        }
+    };
+    thread::scope(|scope| {
+        scope.spawn(job);
+        has_asked.recv().unwrap();
+        fs::rename(there.join("blue"), there.join("green")).unwrap();
+    });
+}

@@ -6,9 +6,12 @@ use std::{fs, path::PathBuf};
 use super::Cluster;
 
 /// Restarts the node so that files below the cluster's directory stand in for those of `/proc`.
+/// While it has one called `busy`, each scan of `/proc` takes as long as on a busy machine.
 pub fn restart_with_mock_proc(cluster: &Cluster, node: usize) {
     cluster.sh(&format!(
         r#"cc -shared -fPIC -o proc.so -DTOP="\"$PWD\"" -x c - <<'END'
+            #define _GNU_SOURCE
+            #include <dlfcn.h>
             #include <stdio.h>
             #include <string.h>
             #include <sys/syscall.h>
@@ -19,6 +22,11 @@ pub fn restart_with_mock_proc(cluster: &Cluster, node: usize) {
                 snprintf(mock, sizeof mock, "%s%s", TOP, path);
                 int fd = strncmp(path, "/proc/", 6) ? -1 : syscall(SYS_openat, working_directory, mock, flags, mode);
                 return fd >= 0 ? fd : syscall(SYS_openat, working_directory, path, flags, mode);
+            }}
+            void *opendir(const char *path) {{
+                void *(*next)(const char *) = dlsym(RTLD_NEXT, "opendir");
+                if (!strcmp(path, "/proc") && !access(TOP "/busy", F_OK)) usleep(250000);
+                return next(path);
             }}
 END
         baton dev kill . {node}; LD_PRELOAD=$PWD/proc.so baton dev restart . {node}"#

@@ -370,7 +370,9 @@ impl Filesystem {
         let acts = [Act::ChangeName(request.ino, name)];
         let removed = match must_walk_again {
             true => Err(Errno::STALE),
-            false => self.if_allowed(request, &acts, || self.sparing(request, victim, remove)).await,
+            false => {
+                self.if_allowed(request, &acts, || self.sparing(request, victim, remove)).await
+            }
         };
         let removed = self.keep_workplaces(request, &[place], removed).await;
         if removed == Err(Errno::STALE) && directory {
