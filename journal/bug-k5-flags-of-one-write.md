@@ -37,3 +37,8 @@ So such a write lands where it was meant to, and no longer gives `ESTALE` at an 
 **Cost.** A helper's run of that program for each such write. It was not measured.
 
 **Tests.** The one above failed before, and passes. `a_rings_write_at_the_old_end_is_not_refused` is new.
+
+## A 32-bit lock from the end
+
+After a lapse the daemon reads a lock's `l_start` and `l_len` from its caller, to count them from the true end. It knew only the native layout, and gave a 32-bit program `ESTALE`. It now reads both of that program's layouts (`fuse-sys/src/reckoning.rs`).
+The test is `gate::a_32_bit_lock_from_the_end_during_a_lapse_starts_at_the_true_end`, in `mappings`, which failed before.

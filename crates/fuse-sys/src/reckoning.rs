@@ -11,6 +11,8 @@ use crate::{buffer::file_of, call::Call, caller};
 /// The numbers of these calls in a 32-bit x86 program.
 const COPY_32: libc::c_long = 377;
 const FCNTL_32: [libc::c_long; 2] = [55, 221];
+/// Its commands whose offsets have 32 bits. The others have 64, and neither layout has padding.
+const NARROW_LOCKS: [u64; 3] = [5, 6, 7];
 
 /// Where a lock is counted from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,14 +54,21 @@ impl Call {
             return Some(Origin::Elsewhere);
         }
         // Every layout of `struct flock` begins with the type and the origin.
-        let [_, _, address, ..] = self.arguments();
+        let [_, command, address, ..] = self.arguments();
         let field = |offset: usize| address.checked_add(offset as u64);
         let whence = memory(thread, field(std::mem::offset_of!(libc::flock, l_whence))?)?;
         if i32::from(i16::from_ne_bytes(whence)) != libc::SEEK_END {
             return Some(Origin::Elsewhere);
         }
         let number = |offset| Some(i64::from_ne_bytes(memory(thread, field(offset)?)?));
-        is_native.then_some(Origin::End(
+        if is_narrow && NARROW_LOCKS.contains(&command) {
+            let number = |offset| Some(i32::from_ne_bytes(memory(thread, field(offset)?)?).into());
+            return Some(Origin::End(number(4)?, number(8)?));
+        }
+        if is_narrow {
+            return Some(Origin::End(number(4)?, number(12)?));
+        }
+        Some(Origin::End(
             number(std::mem::offset_of!(libc::flock, l_start))?,
             number(std::mem::offset_of!(libc::flock, l_len))?,
         ))

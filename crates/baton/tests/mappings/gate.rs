@@ -86,6 +86,45 @@ fn a_lock_from_the_end_during_a_lapse_starts_at_the_true_end() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn a_32_bit_lock_from_the_end_during_a_lapse_starts_at_the_true_end() {
+    const FCNTL_64: i32 = 221;
+    // A kernel that runs no such programs has no such setting.
+    if !Path::new("/proc/sys/abi/vsyscall32").exists() {
+        return;
+    }
+    let head = libc::F_WRLCK | libc::SEEK_END << 16;
+    for (command, words) in
+        [(libc::F_SETLK, [head, -1, 1, 0, 0, 0]), (libc::F_OFD_SETLK, [head, -1, -1, 1, 0, 0])]
+    {
+        let scene = Scene::new();
+        let file = updater(&scene.here);
+        // SAFETY: the page is new, and the call only reads it. Rust keeps `rbx` for itself, so that is put back.
+        let lock = || unsafe {
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_32BIT;
+            let low = libc::mmap(
+                std::ptr::null_mut(),
+                4096,
+                libc::PROT_READ | libc::PROT_WRITE,
+                flags,
+                -1,
+                0,
+            );
+            low.cast::<[i32; 6]>().write(words);
+            let outcome: i32;
+            std::arch::asm!(
+                "xchg rbx, rsi", "int 0x80", "xchg rbx, rsi",
+                inout("eax") FCNTL_64 => outcome, in("rsi") file.as_raw_fd() as u64, in("ecx") command, in("rdx") low,
+                clobber_abi("C"),
+            );
+            outcome
+        };
+        assert_eq!(scene.after_growth(b"new", lock), 0);
+        assert_eq!(locked_range(&scene.there), (5, 1));
+    }
+}
+
+#[test]
 fn a_write_only_descriptors_lock_during_a_lapse_starts_at_the_true_end() {
     check_lock_of_last_byte(writer);
 }
