@@ -14,10 +14,14 @@ so whether its test passed depended on where the shards had put the file. It has
 **Cost.** A `chown` that may change the owner takes one more round trip, and a message to every mount, so it waits for the slowest. While a node is silent and its lease lasts,
 that is 100 ms or more. This has not been measured at 400 nodes, where `chown -R` will be much slower. Young inodes [are now spared that](renames-and-new-owners.md).
 
-**Left.** A mount that is stopped or cut off cannot be told: no notification carries attributes, and waiting for it would break promise 5.
+**Out of touch.** `chmod` takes the file's lock before it looks at the owner, and the supervisor [holds that lock](bug-x12-position-after-a-lapse.md) for files that are open for writing.
+The daemon now gives the kernel the new owner before it lets go, so the call waits and succeeds. Any other open file gets its owner just after its refresh.
+To hold those too would take a thread for each, and make `close` wait on kernels whose `fuse_flush` takes that lock. It was not built.
+
+**Left.** Otherwise a mount that is stopped or cut off cannot be told: no notification carries attributes, and waiting for it would break promise 5.
 Nor can the kernel be made to ask. `fuse_do_setattr` skips its check (`ATTR_FORCE`) only on a mount without `default_permissions`, and `process_init_reply` turns that on for any mount with access control lists.
 Without it `fuse_permission` would ask nothing about the directories of a path either, so a cached name would be open to every user.
 
-**Tests.** The first four in `coherence/owners.rs`, and the last in the simulator's `cluster/pushes.rs`. The one with a stopped daemon is expected to fail.
+**Tests.** The first five in `coherence/owners.rs`, and the last in the simulator's `cluster/pushes.rs`. The two with a stopped daemon failed before, and the one whose file is only read is expected to.
 
 Waiting for the lease [was tried](bug-k8-p7c-refusing-and-waiting.md).

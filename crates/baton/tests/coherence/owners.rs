@@ -55,13 +55,11 @@ fn the_new_owner_of_a_directory_or_of_an_older_hard_link_can_change_the_mode() {
     }
 }
 
-/// An open bug: the kernel refuses without asking, and a stopped daemon cannot be told.
-#[test]
-fn a_new_owner_whose_daemon_was_stopped_during_the_chown_can_change_the_mode() {
+fn change_mode_while_stopped(writes: bool) {
     let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0).map(|dir| dir.join("frame"));
     fs::write(&there, "").unwrap();
-    let file = fs::OpenOptions::new().write(true).open(here).unwrap();
+    let file = fs::OpenOptions::new().read(!writes).write(writes).open(here).unwrap();
     signal(cluster.pid(0), libc::SIGSTOP);
     let given = chown(&there, Some(NOBODY), None);
     let changed = thread::scope(|scope| {
@@ -72,6 +70,17 @@ fn a_new_owner_whose_daemon_was_stopped_during_the_chown_can_change_the_mode() {
         changed.join().unwrap()
     });
     given.and(changed).unwrap();
+}
+
+#[test]
+fn a_new_owner_whose_daemon_was_stopped_during_the_chown_can_change_the_mode() {
+    change_mode_while_stopped(true);
+}
+
+/// An open bug: the kernel refuses without asking, and nothing holds the lock of a file that is only read.
+#[test]
+fn a_new_owner_whose_daemon_is_stopped_can_change_the_mode_of_a_file_that_is_only_read() {
+    change_mode_while_stopped(false);
 }
 
 #[test]

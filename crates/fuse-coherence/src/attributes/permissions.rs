@@ -8,7 +8,10 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_fuse_proto::request::{Node, Request};
-use baton_wire::fs::{Attr, Kind};
+use baton_wire::{
+    Ino,
+    fs::{Attr, Kind},
+};
 use futures::future::OptionFuture;
 
 use crate::{Caches, Inode, inode::Permissions};
@@ -40,6 +43,12 @@ impl Caches {
         (is_new || self.is_spare(request.node) && self.door.can_open_inodes())
             && !self.door.is_thread(request.pid)
             && self.door.errand(request.pid).is_none()
+    }
+
+    pub async fn push_new_permissions(self: Rc<Self>, ino: Ino, limit: Duration) {
+        if self.with_inode(ino, |inode| inode.has_new_permissions) == Some(true) {
+            self.push_permissions(ino.into(), limit).await;
+        }
     }
 
     /// False if the kernel may still have older permissions under this id when the time is up.

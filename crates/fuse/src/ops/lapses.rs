@@ -92,6 +92,8 @@ impl Filesystem {
             self.host().sleep_until(sure_until).await;
         }
         self.catch_up_holding_a_lock(ino).await;
+        // A `chmod` waits for the same lock, and then goes by the kernel's owner without asking.
+        self.caches.clone().push_new_permissions(ino, HOLD_LIMIT).await;
         Err(Errno::NOTSUP)
     }
 

@@ -230,6 +230,10 @@ impl Filesystem {
         let otherwise = race(stood_in, Box::pin(around_reads)).map(|_| Ok(Ok(())));
         race(outcome, otherwise).await.into_inner().unwrap_or(Err(Errno::IO))?;
         self.announce_changes(ino).await?;
+        if self.caches.may_be_behind(ino) {
+            // The push of a new owner may have been missed too.
+            self.host().spawn(self.caches.clone().push_new_permissions(ino, PATIENCE));
+        }
         self.caches.vouch_for_size(ino, began);
         Ok(())
     }
