@@ -43,9 +43,18 @@ An outside tester of this fix (a model) found three faults. Each has a test in `
 It also saw a short count after a crash, with the whole record in the file. The descriptor then gives `EIO`, so the rest cannot be written twice
 (`restart`: `crashes::a_crash_amid_a_long_append_leaves_a_true_count_or_fails_the_descriptor`).
 
+## Three more forms
+
+Two shortcuts skipped the look at the call: for a first piece under 512 KiB, and for a write at the end of a buffer. So a call with hundreds of buffers was still torn, and so was an `RWF_APPEND` after plain writes.
+Now only small writes to a file with no known appender skip it. AIO that submits a single write is copied too.
+
+**Cost.** Two reads of `/proc` for each buffered append of 256 bytes or more, and for each plain write of 512 KiB. An append of 300 bytes went from 22, 26 and 24 µs to 32, 36 and 34, in a development build on a loaded machine.
+
+**Tests.** The `long_appends::*_is_whole_after_a_stall` all failed before. The one for `io_uring` is expected to.
+
 ## What is left
 
-These still keep the token between pieces, and return a short count if they stall for 5 s: calls that `/proc` hides, AIO, splices, calls with hundreds of buffers, writes through the page cache, records that find no room in the 256 MiB,
-and a file's first `RWF_APPEND` if plain writes have just taken the token.
+These still keep the token between pieces, and return a short count if they stall for 5 s: calls that `/proc` hides, as `io_uring`'s are, batches of AIO, splices, writes through the page cache, records that find no room in the 256 MiB,
+and a file's first `RWF_APPEND` if it has hundreds of buffers.
 
 If a buffer becomes unreadable after the copy, as when its file is truncated, the call returns a short count and the file has the whole record. A write that follows it at once gives `EIO`.

@@ -27,7 +27,7 @@ At first every such `open` asked the leader. That doubled the shard requests of 
 An append also waits once for the window of an appender that has stalled, as a `close` does. Hundreds of appenders were not measured.
 
 **What is left.** Calls that overlap in time have both taken their offsets before we hear of either. With three nodes flat out, 763 to 790 of 1,500 positions were distinct, against 540 to 560 before.
-A thread of ours could keep the file's lock on every node but one, and pass the turn on when a program waits behind it. That was not built. `RWF_APPEND`, plain writes that lengthen the file, and an exclusive create in a busy directory are not covered either.
+A thread of ours could keep the file's lock on every node but one, and pass the turn on when a program waits behind it. That was not built. Plain writes that lengthen the file and an exclusive create in a busy directory are not covered either.
 
 **Tests.** `calls`: `appends::the_position_after_an_append_is_the_end_of_its_record` failed before. `nodes_that_take_turns_at_a_log_get_true_positions_with_no_sync` is new.
 `appends_that_overlap_in_time_leave_different_positions` is expected to fail.

@@ -407,19 +407,14 @@ impl Client {
 
     /// Opening to read waits for another node's buffered writes. A writer waits at its first write.
     pub async fn open(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
-        self.open_by(ino, access, (!access.write).then_some(FIRST_READ), false).await
+        self.open_by(ino, access, (!access.write).then_some(FIRST_READ)).await
     }
 
     /// Here a writer waits too. Later it would do so with the file's lock in the kernel, and
     /// whoever then removes or renames the file would wait with the directory's.
-    pub async fn open_after_writer(
-        &self,
-        ino: Ino,
-        access: Access,
-        appends: bool,
-    ) -> Result<(Attr, Handle)> {
+    pub async fn open_after_writer(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
         let len = if access.write { 1 } else { FIRST_READ };
-        self.open_by(ino, access, Some(len), appends).await
+        self.open_by(ino, access, Some(len)).await
     }
 
     /// Waits until another node's write token, if there is one, has been given back or has lapsed.
@@ -428,17 +423,11 @@ impl Client {
     }
 
     /// `len` is how much of the extent map to ask for, if any.
-    async fn open_by(
-        &self,
-        ino: Ino,
-        access: Access,
-        len: Option<u64>,
-        appends: bool,
-    ) -> Result<(Attr, Handle)> {
+    async fn open_by(&self, ino: Ino, access: Access, len: Option<u64>) -> Result<(Attr, Handle)> {
         // From here on a census counts the file as open.
         let file = self.file(ino);
         let _opening = file.opening.clone();
-        if appends {
+        if access.write {
             self.note_appender(ino);
         }
         let query = Query::Open { ino, len, appends: self.is_appender(ino) };

@@ -287,8 +287,9 @@ impl Client {
         self.file_if_open(ino).is_some_and(|file| file.freshness.get().has_appender_elsewhere)
     }
 
-    /// The file is open for appending. The leader hears of that in the next `Open`, or when it recalls the file's token.
-    pub fn note_appender(&self, ino: Ino) {
+    /// The file is being opened for writing, and `F_SETFL` or `RWF_APPEND` makes an appender of any writer with no
+    /// request. The leader hears of that in the next `Open`, or when it recalls the file's token.
+    pub(crate) fn note_appender(&self, ino: Ino) {
         self.file_if_open(ino).inspect(|file| file.with_freshness(|it| it.appends = true));
     }
 
@@ -301,7 +302,9 @@ impl Client {
     /// False also if the cluster's level has no way to say so.
     pub(crate) fn is_appender(&self, ino: Ino) -> bool {
         self.0.host.level().get() >= baton_wire::Level(8)
-            && self.file_if_open(ino).is_some_and(|file| file.freshness.get().appends)
+            && self
+                .file_if_open(ino)
+                .is_some_and(|it| it.writers.get() > 0 || it.freshness.get().appends)
     }
 
     /// Waits until no other mount's kernel can serve anything older than our commits.

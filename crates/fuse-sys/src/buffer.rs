@@ -7,7 +7,10 @@ use std::{fs::File, ops::Range, os::unix::fs::FileExt};
 
 use baton_wire::Ino;
 
-use crate::init::MAX_WRITE;
+use crate::{
+    call::{Length, Write},
+    init::MAX_WRITE,
+};
 
 const WORD: u64 = size_of::<u64>() as u64;
 /// The most calls in one `io_submit` that are looked at.
@@ -79,6 +82,16 @@ pub struct Submitted {
 }
 
 impl Batch {
+    /// Nothing says which of several calls a request is for.
+    pub fn only_write(self, thread: u32) -> Option<(Write, Target)> {
+        let call = self.calls(thread)?.pop().filter(|it| it.is_write && self.count == 1)?;
+        let length = match call.target {
+            Target::One { len, .. } => Length::Bytes(len),
+            Target::Vector { count, .. } => Length::Buffers(count),
+        };
+        Some((Write { flags: call.flags, length }, call.target))
+    }
+
     /// One that cannot be read is not under way: it has ended, or will fail.
     pub fn calls(self, thread: u32) -> Option<Vec<Submitted>> {
         let memory = Memory::of(thread)?;

@@ -202,9 +202,6 @@ impl Filesystem {
                 self.caches.enter_handle(*handle, ino, *file, true);
                 self.uses.add(ino, *handle, file.flags());
                 self.caches.note_use(ino, file.flags().has(libc::O_APPEND));
-                if file.flags().appends() {
-                    self.client.note_appender(ino);
-                }
                 self.caches.note_announced(ino, 0);
                 self.note_debt(ino);
             }

@@ -89,7 +89,7 @@ pub enum Progress {
     /// The same, from a mount that has some of those files open. It watches them from now on.
     Watching {
         expiry: u64,
-        /// It has opened one of them for appending.
+        /// It has opened one of them for writing, and so may append.
         #[serde(with = "crate::Since::<8>")]
         appends: bool,
     },

@@ -7,13 +7,17 @@ use std::{
         fd::AsRawFd,
         unix::fs::{FileExt, OpenOptionsExt},
     },
+    path::Path,
     sync::Barrier,
     thread,
     time::Duration,
 };
 
 use baton_wire::timing::WINDOW;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::{
+    fs::{MemfdFlags, OFlags, memfd_create},
+    io::ReadWriteFlags,
+};
 
 use crate::{
     Blind, Cluster, aio_write, appender,
@@ -241,8 +245,8 @@ fn a_hidden_flag_never_overwrites_a_record() {
     let cluster = Cluster::up();
     let [here, there] = [1, 2].map(|node| cluster.mount(node).join("f"));
     let file = File::create(&here).unwrap();
-    // Its close would bring the new size here.
-    let mut other = appender(&there);
+    // An append, or its close, would bring the new size here.
+    let mut other = plain_writer(&there);
     other.write_all(b"theirs\n").unwrap();
     let append = || aio_write(&file, b"mine\n", 0, libc::RWF_APPEND);
     append().or_else(|_| append()).unwrap();
@@ -275,7 +279,7 @@ fn an_asynchronous_write_at_the_old_end_is_not_refused() {
     let cluster = Cluster::up();
     for (flags, expected) in [(0, "MINErs\n"), (libc::RWF_APPEND, "theirs\nMINE")] {
         let [here, there] = [1, 2].map(|node| cluster.mount(node).join(flags.to_string()));
-        let (file, mut other) = (File::create(&here).unwrap(), appender(&there));
+        let (file, mut other) = (File::create(&here).unwrap(), plain_writer(&there));
         other.write_all(b"theirs\n").unwrap();
         aio_write(&file, b"MINE", 0, flags).unwrap();
         assert_eq!(fs::read_to_string(&there).unwrap(), expected);
@@ -286,7 +290,7 @@ fn an_asynchronous_write_at_the_old_end_is_not_refused() {
 fn a_rings_flag_never_overwrites_a_record() {
     let cluster = Cluster::up();
     let [here, there] = [1, 2].map(|node| cluster.mount(node).join("f"));
-    let (file, mut other) = (File::create(&here).unwrap(), appender(&there));
+    let (file, mut other) = (File::create(&here).unwrap(), plain_writer(&there));
     let Ok(ring) = Ring::holding(&file) else { return };
     other.write_all(b"theirs\n").unwrap();
     let append = || ring.write(b"mine\n", 0, libc::RWF_APPEND);
@@ -342,19 +346,44 @@ fn appends_that_overlap_in_time_leave_different_positions() {
     assert!(positions.into_iter().eq(1..=400));
 }
 
-#[test]
-fn nodes_that_take_turns_at_a_log_get_true_positions_with_no_sync() {
+fn take_turns(open: fn(&Path) -> File, flags: i32) {
     let cluster = Cluster::up();
     let (mut logs, mut end) = (Vec::new(), 0);
     for node in 0..3 {
-        logs.push(appender(&cluster.mount(node).join("f")));
+        logs.push(open(&cluster.mount(node).join("f")));
         // Long runs are buffered.
         for (mut log, _) in logs.iter().flat_map(|log| (0..30).map(move |it| (log, it))) {
-            log.write_all(&[b'x'; 300]).unwrap();
+            let (record, flags) =
+                ([IoSlice::new(&[b'x'; 300])], ReadWriteFlags::from_bits_retain(flags as u32));
+            assert_eq!(rustix::io::pwritev2(log, &record, u64::MAX, flags), Ok(300));
             end += 300;
             assert_eq!(log.stream_position().unwrap(), end);
         }
     }
+}
+
+fn plain_writer(path: &Path) -> File {
+    File::options().write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+#[test]
+fn nodes_that_take_turns_at_a_log_get_true_positions_with_no_sync() {
+    take_turns(appender, 0);
+}
+
+#[test]
+fn nodes_that_take_turns_get_true_positions_if_they_set_the_flag_after_the_open() {
+    let open = |path: &Path| {
+        let log = plain_writer(path);
+        rustix::fs::fcntl_setfl(&log, OFlags::APPEND).unwrap();
+        log
+    };
+    take_turns(open, 0);
+}
+
+#[test]
+fn nodes_that_take_turns_get_true_positions_if_each_call_has_the_flag() {
+    take_turns(plain_writer, libc::RWF_APPEND);
 }
 
 #[test]
@@ -435,7 +464,7 @@ fn a_rings_write_at_the_old_end_is_not_refused() {
     let cluster = Cluster::up();
     for (flags, expected) in [(0, "MINErs\n"), (libc::RWF_APPEND, "theirs\nMINE")] {
         let [here, there] = [1, 2].map(|node| cluster.mount(node).join(flags.to_string()));
-        let (file, mut other) = (File::create(&here).unwrap(), appender(&there));
+        let (file, mut other) = (File::create(&here).unwrap(), plain_writer(&there));
         let Ok(ring) = Ring::holding(&file) else { return };
         other.write_all(b"theirs\n").unwrap();
         ring.write(b"MINE", 0, flags).unwrap();

@@ -1,6 +1,19 @@
 //! Appends that the daemon makes whole at their first piece, beside a quota, a reload and a dead writer.
 
-use crate::Cluster;
+use std::{
+    fs::{self, File},
+    io::{IoSlice, Write},
+    ptr, thread,
+    time::Duration,
+};
+
+use rustix::{
+    fs::OFlags,
+    io::ReadWriteFlags,
+    mm::{MapFlags, ProtFlags, mmap, mmap_anonymous},
+};
+
+use crate::{Cluster, aio_write, common::signals::signal, rings::Ring, save};
 
 #[test]
 fn one_that_meets_a_quota_counts_all_that_it_has_appended() {
@@ -37,4 +50,69 @@ os.kill(int(open("pid/node-5.pid").read()), 9)
 for _ in range(4): os.write(out, mmap.mmap(-1, 1 << 20))
 threading.Timer(1, lambda: open("mnt/1/log", "a").write("line")).start()
 assert os.writev(out, [b"h" * (2 << 20), frame]) == 6 << 20'"#);
+}
+
+/// The record's last part is a mapping of a file whose writer stays stopped for longer than a token is kept.
+fn assert_whole_after_a_stall(append: impl FnOnce(&File, &[u8]) -> std::io::Result<usize>) {
+    const PART: usize = 2 << 20;
+    let cluster = Cluster::up_with(&["--mounts", "6"]);
+    let path = |node, name| cluster.mount(node).join(name);
+    fs::write(path(5, "source"), vec![b'x'; PART]).unwrap();
+    let (source, log) =
+        (File::open(path(0, "source")).unwrap(), File::create(path(0, "log")).unwrap());
+    // SAFETY: the second mapping lies within the first, and neither is ever unmapped.
+    let record = unsafe {
+        let head =
+            mmap_anonymous(ptr::null_mut(), 2 * PART, ProtFlags::READ, MapFlags::PRIVATE).unwrap();
+        let flags = MapFlags::SHARED | MapFlags::FIXED;
+        mmap(head.add(PART), PART, ProtFlags::READ, flags, &source, 0).unwrap();
+        std::slice::from_raw_parts(head.cast(), 2 * PART)
+    };
+    let mut writer = File::options().write(true).open(path(5, "source")).unwrap();
+    writer.write_all(&[b'x'; 9000]).unwrap();
+    (&log).write_all(b"head").unwrap();
+    signal(cluster.pid(5), libc::SIGSTOP);
+    let count = thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(500));
+            save(&path(1, "log"), b"line");
+        });
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(7));
+            signal(cluster.pid(5), libc::SIGCONT);
+        });
+        append(&log, record)
+    });
+    assert_eq!(count.unwrap(), record.len());
+    let saved = fs::read(path(2, "log")).unwrap();
+    assert!([[b"head", record, b"line"].concat(), [b"headline", record].concat()].contains(&saved));
+}
+
+#[test]
+fn one_of_hundreds_of_buffers_is_whole_after_a_stall() {
+    assert_whole_after_a_stall(|mut log, record| {
+        rustix::fs::fcntl_setfl(log, OFlags::APPEND)?;
+        let buffers = record[..4000].chunks(10).chain([&record[4000..]]);
+        log.write_vectored(&Vec::from_iter(buffers.map(IoSlice::new)))
+    });
+}
+
+#[test]
+fn one_by_its_own_flag_after_plain_writes_is_whole_after_a_stall() {
+    assert_whole_after_a_stall(|log, record| {
+        Ok(rustix::io::pwritev2(log, &[IoSlice::new(record)], 0, ReadWriteFlags::APPEND)?)
+    });
+}
+
+#[test]
+fn an_asynchronous_one_is_whole_after_a_stall() {
+    assert_whole_after_a_stall(|log, record| aio_write(log, record, 0, libc::RWF_APPEND));
+}
+
+/// An open bug: nothing shows where a ring's buffer is.
+#[test]
+fn a_rings_is_whole_after_a_stall() {
+    assert_whole_after_a_stall(|log, record| {
+        Ring::holding(log)?.write(record, 0, libc::RWF_APPEND)
+    });
 }

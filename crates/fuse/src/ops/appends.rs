@@ -51,7 +51,7 @@ pub struct Sequel {
     is_sure: bool,
     /// The length of the piece before it.
     after: u64,
-    /// How many writes its thread had returned from, if that piece was a full one of an append.
+    /// How many writes its thread had returned from, unless that piece was a small plain write.
     writes: Option<u64>,
 }
 
@@ -92,9 +92,11 @@ impl Filesystem {
             let (offset, at) = (args.offset + len, offset + len);
             let earlier = sequel.map_or(Some(0), |it| it.sent.filter(|_| it.is_sure));
             let (handle, sent) = (args.handle, earlier.map(|earlier| earlier + len));
-            let is_full = by_descriptor && may_be_cut_at(len, Some(Length::Bytes(len)));
+            let is_counted = by_descriptor
+                || self.caches.has_appender(ino)
+                || may_be_cut_at(len, Some(Length::Bytes(len)));
             let writes =
-                is_full.then(|| caller::finished_writes(Subject::waiting(thread))).flatten();
+                is_counted.then(|| caller::finished_writes(Subject::waiting(thread))).flatten();
             let sequel =
                 Sequel { handle, thread, offset, at, sent, is_sure: false, after: len, writes };
             self.sequels.borrow_mut().insert(ino, sequel);
@@ -353,7 +355,7 @@ fn is_last(args: &abi::IoIn, length: Option<Length>, is_direct: bool) -> bool {
 }
 
 /// Whether a piece of this length may have been all that a request could take.
-fn may_be_cut_at(len: u64, length: Option<Length>) -> bool {
+pub(super) fn may_be_cut_at(len: u64, length: Option<Length>) -> bool {
     let page = rustix::param::page_size() as u64;
     // Each buffer adds at most two parts of pages to the whole ones.
     let parts_max = match length {

@@ -81,7 +81,7 @@ impl Filesystem {
         // For `CREATE` the kernel has the directory locked, and for `OPEN` nothing.
         let (attr, handle) = match flags.has(libc::O_CREAT) {
             true => self.client.open(ino, flags.access()).await?,
-            false => self.client.open_after_writer(ino, flags.access(), flags.appends()).await?,
+            false => self.client.open_after_writer(ino, flags.access()).await?,
         };
         // A writer asks before it is counted too, or its vain attempts would fail others' `execve`.
         let admitted =

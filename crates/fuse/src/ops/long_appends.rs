@@ -14,7 +14,7 @@ use baton_host::{Gate, Map, Permit, Task};
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, appends::may_be_cut_at};
 
 /// The most memory that the copies may take. A record that finds no room keeps the token between its pieces.
 const COPIES_MAX: u64 = 256 << 20;
@@ -63,23 +63,29 @@ impl Filesystem {
         first: &Bytes,
     ) -> Option<Rest> {
         let (thread, by_descriptor) = (request.pid, args.flags as i32 & libc::O_APPEND != 0);
-        // A stream of plain writes is spared the look.
-        if first.len() < FIRST_PIECE_MIN
+        // A stream of small plain writes is spared the look.
+        if !may_be_cut_at(first.len() as u64, None)
             || !self.files.borrow().get(&args.handle)?.direct
             || self.has_unconfirmed_record(request.ino)
-            || !by_descriptor
+            || first.len() < FIRST_PIECE_MIN
+                && !by_descriptor
                 && !self.caches.has_appender(request.ino)
-                && self.client.is_buffering_at(Handle(args.handle), args.offset)
         {
             return None;
         }
         let call = Call::of(self.host(), thread).await?;
-        let (write, source) = (call.as_write()?, call.source()?);
+        let (write, source) = match call.as_batch() {
+            Some(batch) => self.lookers.run(move |_| batch.only_write(thread)).await??,
+            None => (call.as_write()?, call.source()?),
+        };
         let sequel = self.sequel_for(request, args);
         if !write.appends(by_descriptor) || sequel.is_some_and(|it| it.may_be_of(write.length)) {
             return None;
         }
         self.end_call(request.ino);
+        if !may_be_cut_at(first.len() as u64, Some(write.length)) {
+            return None;
+        }
         let total = self.lookers.run(move |_| source.size(thread)).await??;
         // The kernel would end the call at that limit.
         if !(first.len() as u64 + 1..=COPIES_MAX).contains(&total)

@@ -71,10 +71,13 @@ impl Filesystem {
         // The kernel's offset for an append is only its own idea of the size.
         let place = async |data| self.place((request, args), (data, rest), ends, file.direct).await;
         let (mut hold, mut locked_page) = (None, None);
-        let is_append = args.flags as i32 & libc::O_APPEND != 0;
+        let may_append = || {
+            args.flags as i32 & libc::O_APPEND != 0
+                || self.caches.has_appender(ino) && !ends.are_beyond(args.offset)
+        };
         let others_need_it = || {
             self.client.is_mapped_elsewhere(ino)
-                || is_append && self.client.has_appender_elsewhere(ino)
+                || self.client.has_appender_elsewhere(ino) && may_append()
         };
         let will_settle = || asks_for_sync || others_need_it();
         if file.direct {

@@ -56,7 +56,7 @@ struct Watch {
     was_asked: bool,
     /// It may have the file open, and has not merely been shown it. Only a watch of the leader's own mount is sure to say so.
     may_be_open: bool,
-    /// It has opened the file for appending.
+    /// It has opened the file for writing, and so may append.
     appends: bool,
 }
 
