@@ -19,6 +19,7 @@ use serde_json::{Value, json};
 use crate::{
     admin::{Admin, Target},
     enquiry::{self, Enquiry},
+    leaders::Leaders,
     paths, typed,
     viewer::Viewer,
 };
@@ -62,13 +63,14 @@ impl Enquiry for Subtree {
     async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Sums> {
         let (accountant, map) = (admin.accountant(), admin.map().await?);
         let top = accountant.find_directory(&self.way).await?;
+        let leaders = Leaders::new(admin, &map);
         let is_visible = *viewer == Viewer::Operator
-            || viewer.path_of(admin, &map, top, &self.way).await.is_some();
+            || viewer.path_of(&leaders, top, &self.way).await?.is_some();
         ensure!(is_visible, baton_usage::Error::NoDirectory);
         // A directory whose shard is silent must not pass for one that is closed.
         let failure = Cell::new(None);
         let may_list = async |dir| {
-            let verdict = viewer.may_list(admin, &map, dir).await;
+            let verdict = viewer.may_list(&leaders, dir).await;
             verdict.map_err(|error| failure.set(Some(error))) == Ok(true)
         };
         let count_max = if *viewer == Viewer::Operator { usize::MAX } else { SHOWN_MAX };

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use crate::{
     admin::{Admin, Target},
     enquiry::{self, Enquiry},
+    leaders::Leaders,
     viewer::Viewer,
     waits::{self, Waits},
 };
@@ -45,11 +46,11 @@ pub struct Subject {
 }
 
 impl Subject {
-    async fn is_visible(&self, admin: &Admin, map: &ClusterMap, viewer: &Viewer) -> bool {
+    async fn is_visible(&self, leaders: &Leaders<'_>, viewer: &Viewer) -> Result<bool> {
         let Self { ino, ref typed, dir } = *self;
         let link = dir.zip(typed.last().map(Name::cookie));
-        viewer.path_of(admin, map, ino, typed).await.is_some()
-            || viewer.path_through(admin, map, ino, link, typed, usize::MAX).await.is_some()
+        Ok(viewer.path_of(leaders, ino, typed).await?.is_some()
+            || viewer.path_through(leaders, ino, link, typed, usize::MAX).await?.is_some())
     }
 }
 
@@ -60,11 +61,12 @@ impl Enquiry for Subject {
 
     async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Self::Answer> {
         let (ino, map) = (self.ino, admin.map().await?);
+        let leaders = Leaders::new(admin, &map);
         // An operator may also ask about a file that has no name left.
-        if *viewer != Viewer::Operator && !self.is_visible(admin, &map, viewer).await {
+        if *viewer != Viewer::Operator && !self.is_visible(&leaders, viewer).await? {
             return Ok(None);
         }
-        let found = admin.ask_shard(&map, ino.shard(), &Explain { ino }).await?;
+        let found = leaders.ask(ino.shard(), &Explain { ino }).await?;
         let mounts = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
         let waits = Waits::gather(admin, map.level, mounts.map(|(node, _)| *node), Some(ino)).await;
         let ClusterMap { nodes, shards, trios, .. } = map;

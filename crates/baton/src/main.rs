@@ -11,6 +11,7 @@ mod enquiry;
 mod enrol;
 mod explain;
 mod fsck;
+mod leaders;
 mod logging;
 mod manual;
 mod members;

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::{
     admin::{Admin, Target},
+    leaders::Leaders,
     paths,
     typed::{self, Limit},
     viewer::Viewer,
@@ -113,10 +114,11 @@ async fn set(admin: &Admin, SetArgs { path, bytes, files, .. }: &SetArgs) -> Res
 
 async fn with_paths(admin: &Admin, quotas: Vec<Standing>) -> Result<Vec<(String, Standing)>> {
     let map = admin.map().await?;
+    let leaders = Leaders::new(admin, &map);
     let with_path =
-        async |it: Standing| match Viewer::Operator.path_of(admin, &map, it.quota.top, &[]).await {
-            Some(path) => (printable(&path).to_string(), it),
-            None => (format!("<inode {}>", it.quota.top), it),
+        async |it: Standing| match Viewer::Operator.path_of(&leaders, it.quota.top, &[]).await {
+            Ok(Some(path)) => (printable(&path).to_string(), it),
+            Ok(None) | Err(_) => (format!("<inode {}>", it.quota.top), it),
         };
     let mut rows = join_all(quotas.into_iter().map(with_path)).await;
     rows.sort_by(|one, other| one.0.cmp(&other.0));

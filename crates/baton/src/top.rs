@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::{
     admin::{Admin, Target},
     enquiry::{self, Enquiry},
+    leaders::Leaders,
     viewer::Viewer,
 };
 
@@ -196,8 +197,9 @@ pub async fn busiest(admin: &Admin, map: &ClusterMap, rows: usize, viewer: &View
     files.sort_by(|(_, a), (_, b)| a.busier_first(b));
     let is_operator = *viewer == Viewer::Operator;
     files.truncate(if is_operator || rows == 0 { rows } else { CANDIDATES_MAX });
+    let leaders = Leaders::new(admin, map).impatient();
     let named = files.into_iter().map(async |(ino, row)| {
-        let path = viewer.path_within(admin, map, ino, &[], DEPTH_MAX).await;
+        let path = viewer.path_within(&leaders, ino, &[], DEPTH_MAX).await.ok().flatten();
         let name = path.or_else(|| is_operator.then(|| format!("(inode {ino})").into()))?;
         Some(Row { name, ..row })
     });

@@ -10,10 +10,9 @@ use baton_wire::{
     Ino,
     audit::{Locate, Located, Permissions},
     fs::Name,
-    map::ClusterMap,
 };
 
-use crate::admin::Admin;
+use crate::leaders::Leaders;
 
 const SEARCH: u16 = 1;
 const LIST: u16 = 4 | SEARCH;
@@ -41,60 +40,61 @@ impl Viewer {
     /// from the viewer. `typed` is the path that they gave for it, if any.
     pub async fn path_of(
         &self,
-        admin: &Admin,
-        map: &ClusterMap,
+        leaders: &Leaders<'_>,
         ino: Ino,
         typed: &[Name],
-    ) -> Option<Vec<u8>> {
-        self.path_within(admin, map, ino, typed, usize::MAX).await
+    ) -> Result<Option<Vec<u8>>> {
+        self.path_within(leaders, ino, typed, usize::MAX).await
     }
 
     /// The same, unless it has more names than this. Each costs a request, and any user can nest without end.
     pub async fn path_within(
         &self,
-        admin: &Admin,
-        map: &ClusterMap,
+        leaders: &Leaders<'_>,
         ino: Ino,
         typed: &[Name],
         depth_max: usize,
-    ) -> Option<Vec<u8>> {
-        let place = locate(admin, map, ino, None).await?.place;
-        self.path_through(admin, map, ino, place, typed, depth_max).await
+    ) -> Result<Option<Vec<u8>>> {
+        let place = locate(leaders, ino, None).await?.place;
+        self.path_through(leaders, ino, place, typed, depth_max).await
     }
 
     /// The same for the name at this cookie of this directory, if that means the inode.
     pub async fn path_through(
         &self,
-        admin: &Admin,
-        map: &ClusterMap,
+        leaders: &Leaders<'_>,
         mut ino: Ino,
         mut place: Option<(Ino, u64)>,
         typed: &[Name],
         depth_max: usize,
-    ) -> Option<Vec<u8>> {
+    ) -> Result<Option<Vec<u8>>> {
         let (mut names, mut typed) = (Vec::new(), typed.iter().rev());
         // Moves in the meantime can lead in a circle.
         let mut seen = HashSet::new();
         while let Some((dir, cookie)) =
             place.filter(|_| names.len() < depth_max && seen.insert(ino))
         {
-            let parent = locate(admin, map, dir, Some(cookie)).await?;
-            let (name, _) = parent.child.filter(|(_, entry)| entry.ino == ino)?;
+            let parent = locate(leaders, dir, Some(cookie)).await?;
+            let Some((name, _)) = parent.child.filter(|(_, entry)| entry.ino == ino) else {
+                return Ok(None);
+            };
             let needed = if typed.next() == Some(&name) { SEARCH } else { LIST };
-            self.may(needed, parent.permissions.as_ref()).then_some(())?;
+            if !self.may(needed, parent.permissions.as_ref()) {
+                return Ok(None);
+            }
             names.push([b"/", &name.0[..]].concat());
             (ino, place) = (dir, parent.place);
         }
         names.reverse();
-        (ino == Ino::ROOT).then(|| if names.is_empty() { "/".into() } else { names.concat() })
+        Ok((ino == Ino::ROOT).then(|| if names.is_empty() { "/".into() } else { names.concat() }))
     }
 
     /// Whether they may read and search a directory, once they have reached it.
-    pub async fn may_list(&self, admin: &Admin, map: &ClusterMap, dir: Ino) -> Result<bool> {
+    pub async fn may_list(&self, leaders: &Leaders<'_>, dir: Ino) -> Result<bool> {
         if *self == Self::Operator {
             return Ok(true);
         }
-        let found = admin.ask_shard(map, dir.shard(), &Locate { ino: dir, cookie: None }).await?;
+        let found = locate(leaders, dir, None).await?;
         Ok(self.may(LIST, found.permissions.as_ref()))
     }
 
@@ -131,8 +131,8 @@ impl Viewer {
     }
 }
 
-async fn locate(admin: &Admin, map: &ClusterMap, ino: Ino, cookie: Option<u64>) -> Option<Located> {
-    admin.ask_shard(map, ino.shard(), &Locate { ino, cookie }).await.ok()
+async fn locate(leaders: &Leaders<'_>, ino: Ino, cookie: Option<u64>) -> Result<Located> {
+    leaders.ask(ino.shard(), &Locate { ino, cookie }).await
 }
 
 fn rules_of(acl: &[u8]) -> Vec<(u8, u16, u32)> {

@@ -82,6 +82,20 @@ fn a_users_du_counts_only_what_is_in_the_directories_that_they_may_list() {
 }
 
 #[test]
+fn a_silent_leader_does_not_make_a_users_files_seem_absent() {
+    let script = r#"
+        await users_baton explain -c conf/5 mnt/5/open/f
+        for node in 0 1 2 3 4; do
+            baton dev kill . $node
+            users_baton du -c conf/5/node.toml /open >sums & adder=$!
+            users_baton explain -c conf/5/node.toml mnt/5/open/f >report
+            wait $adder; grep '5 B' sums; grep 'File, 5 B' report
+            baton dev restart . $node; await baton status
+        done"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{TREE}{script}"));
+}
+
+#[test]
 fn a_users_du_of_a_deep_tree_takes_little_of_the_nodes_memory() {
     let script = r#"
         (cd mnt/0/open; python3 -c 'import os
