@@ -19,11 +19,29 @@ between the end of the window and the load, and nothing can make the program wai
 |---|---|
 | The writer waits until the node answers | A dead node cannot be told from a stopped one, so its files would never be free again (promise 5). |
 | Refuse to map files | Programs could not even be run from the tree. |
-| A third process | It stands still like the others when a machine or a control group is frozen. |
 
 **An aborted connection purges nothing.** Linux 7.3 answers every notification with `EINVAL` once the connection has ended (`fuse_dev_do_write`). So after `umount -f` a mapping stays old until the next start
 [kills its program](bug-n4-a-dead-mounts-mapping-stayed-old.md). A node that got `QUIT` did that to itself, and logged each refusal. It now stops serving and purges first, for 200 ms at most
 (`lapses::a_node_that_quits_leaves_no_page_in_a_mapping`).
 
 **Tests.** In `mappings`, `lapses::a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped` and `nor_if_the_supervisor_is_stopped_again_*` failed before.
-`a_mapping_is_not_old_between_the_death_of_both_processes_and_the_next_start` is expected to fail. No test suspends a machine.
+No test suspends a machine.
+
+## The sentry (X3+)
+
+An outside auditor (a model) counted 817 old reads in one run, each after daemon and supervisor had been killed together. We had dismissed a third process because it would share their fate. It need not.
+
+**Fix.** `mount-sentry` (`fuse/src/supervisor/sentry.rs`) has the connection, the gate and the shared table. It has another name and session, and under the service another control group. If the supervisor has not acted 20 ms after a window's end, it shuts
+the gate and purges. Once both have died it does so at once, and ends the mount unless systemd keeps that. So the next daemon no longer kills the programs that map its files (Crash+), and a dead daemon's thread that waits for
+its own mount is set free without a next start (F7+). `baton dev kill` leaves the sentry up to 5 s for this.
+
+| Option | Outcome |
+|---|---|
+| Move the supervisor itself out of the unit | Its stand-in would run there too, and a kill by pid or by name would still take both. Not built. |
+| Let the sentry start a stand-in | `pkill -9 baton` would bring the node back. Not built. |
+| Have the kernel stop the mappers, by a pinned eBPF timer, or by `F_SETSIG` on a pipe whose other end dies with us | FUSE is not told who maps a file, and a fork makes more. Every program that runs from the tree would be stopped, whether or not its file has changed. Not built. |
+
+**Cost.** One more idle process for each mount, which wakes once a window.
+
+**Tests.** `lapses::a_mapping_is_not_old_between_the_death_of_both_processes_and_the_next_start` in `mappings`, and `sentry` in `restart`, whose three cases failed before.
+`sentry::nothing_is_old_after_the_sentry_has_been_killed_too` is expected to fail. The tests of what the next daemon does now kill the sentry first.

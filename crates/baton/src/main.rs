@@ -115,6 +115,9 @@ enum Command {
     /// Started by a node, to watch over its mount
     #[command(hide = true)]
     Supervise,
+    /// Started by a node, to drop its mount's pages if it dies together with its supervisor
+    #[command(hide = true, name = baton_fuse::SENTRY_COMMAND)]
+    StandSentry,
     /// Started by a node, to make `syncfs` wait for its buffers
     #[command(hide = true, name = baton_fuse::HOLDER_COMMAND)]
     HoldBarriers,
@@ -157,6 +160,7 @@ fn main() -> ExitCode {
         Command::Check(args) => baton_check::run(args),
         Command::Seal(args) => node::seal::run(&args),
         Command::Supervise => node::supervise(),
+        Command::StandSentry => node::stand_sentry(),
         Command::HoldBarriers => node::hold_barriers(),
         Command::DelaySuspends => node::delay_suspends(),
     };

@@ -208,6 +208,18 @@ pub fn supervise() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+pub fn stand_sentry() -> Result<ExitCode> {
+    logging::start_for_daemon();
+    rustix::thread::set_name(&std::ffi::CString::new(baton_fuse::SENTRY_COMMAND)?)?;
+    let _only_a_leader_cannot = rustix::process::setsid();
+    if let Err(error) = unit::step_outside() {
+        tracing::info!(%error, "the mount's sentry stays in the service's control group");
+    }
+    baton_os::withstand_memory_pressure();
+    baton_fuse::stand_sentry()?;
+    Ok(ExitCode::SUCCESS)
+}
+
 pub fn delay_suspends() -> Result<ExitCode> {
     match baton_fuse::delay_suspends()? {}
 }

@@ -13,6 +13,9 @@ use baton_host::Time;
 use rustix::time::{ClockId, clock_gettime};
 
 pub const MOUNTPOINT_VARIABLE: &str = "BATON_SUPERVISED_MOUNT";
+/// The argument that must make this program call `stand_sentry`. It is also that process's name, and the extension
+/// of its pid file.
+pub const SENTRY_COMMAND: &str = "mount-sentry";
 
 /// How to start the supervisor: this same program, in a way that makes it call `supervise`.
 #[derive(Clone, Debug)]

@@ -35,7 +35,7 @@ mod snapshots;
 mod supervisor;
 
 pub use barrier::holder::{HOLDER_COMMAND, hold_barriers};
-pub use baton_fuse_coherence::shared::{Supervisor, kept::Kept};
+pub use baton_fuse_coherence::shared::{SENTRY_COMMAND, Supervisor, kept::Kept};
 pub use baton_fuse_sys::{
     mount::{abort, unmount},
     power::{BRAKE_COMMAND, delay_suspends},
@@ -48,4 +48,4 @@ pub use handover::format as handover_format;
 pub use life::{Options, Order, serve, vet_mount};
 pub use ops::{WARMING, WARMING_LASTS, stores_xattr};
 pub use snapshots::SnapshotMount;
-pub use supervisor::{is_kept, supervise};
+pub use supervisor::{is_kept, stand_sentry, supervise};

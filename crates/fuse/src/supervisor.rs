@@ -15,6 +15,7 @@ mod alarm;
 mod appenders;
 mod ending;
 mod purger;
+mod sentry;
 mod succession;
 mod warden;
 
@@ -43,6 +44,7 @@ use baton_fuse_sys::{device::Device, mount};
 use baton_host::Time;
 use baton_wire::{Ino, fs::Kind, timing::WINDOW};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
+pub use sentry::stand_sentry;
 pub use succession::{Inheritance, accept, inherit, is_kept, vet_inheritance};
 
 use self::{alarm::Alarm, purger::Purger, succession::Keeper, warden::Warden};
@@ -64,7 +66,8 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     warden.keep(Kept::receive(io::stdin()).map_err(stranger)?);
     let shared: &Shared = Box::leak(Shared::open(warden.kept.copy_of(kept::TABLE)?)?.into());
     let table = shared.table();
-    let mountpoint = PathBuf::from(std::env::var_os(MOUNTPOINT_VARIABLE).unwrap_or_default());
+    table.supervisor.store(std::process::id().into(), SeqCst);
+    let mountpoint = mountpoint();
     let connection = table.connection.load(SeqCst) as u32;
     let device = Arc::new(Device::new(warden.kept.copy_of(kept::CONNECTION)?));
     let daemon = table.daemon.load(SeqCst) as u32;
@@ -89,6 +92,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     }
     purger.purge(table.read_files());
     drop_attributes(&table.ledger, &device);
+    table.watched_until.store(u64::MAX, SeqCst);
     alarm.relax();
     let is_in_place =
         || mount::connection_at(&mountpoint).map_or(true, |it| it == Some(connection));
@@ -114,15 +118,29 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
             return Ok(());
         }
     }
-    table.is_spent.store(true.into(), SeqCst);
     // A successor waits for us meanwhile, as long as we listen.
-    let is_purged = ending::wind_up(table, &device, purger, warden);
+    end_mount(table, &device, purger, warden)
+}
+
+fn mountpoint() -> PathBuf {
+    std::env::var_os(MOUNTPOINT_VARIABLE).unwrap_or_default().into()
+}
+
+fn end_mount(
+    table: &'static Table,
+    device: &Arc<Device>,
+    purger: Purger,
+    warden: Warden,
+) -> io::Result<()> {
+    table.is_spent.store(true.into(), SeqCst);
+    let is_purged = ending::wind_up(table, device, purger, warden);
+    let connection = table.connection.load(SeqCst) as u32;
     // While we hold a live connection, its number cannot have passed to another mount.
     if device.is_connected() {
         if is_purged {
             Estate::of(connection).note_purged();
         }
-        mount::abort_connection(&mountpoint, connection)?;
+        mount::abort_connection(&mountpoint(), connection)?;
     }
     Ok(())
 }
@@ -149,6 +167,10 @@ fn watch_over(
         // Before any work, so that a stop in the middle of that is ended too.
         let ends = [sure_until, heard_until].into_iter().filter(|end| *end > now);
         alarm.set(ends.fold(next_look, Time::min));
+        if table.has_sentry_shut_gate.swap(0, SeqCst) != 0 {
+            warden.set_open(false);
+            warden.allow_exemptions(table, 0);
+        }
         let may_open = is_sure && table.daemon.load(SeqCst) != 0;
         let loss = table.gate_stays_shut.load(SeqCst);
         warden.set_open(may_open && loss == 0);
@@ -166,6 +188,7 @@ fn watch_over(
         if has_just_lapsed {
             drop_attributes(&table.ledger, device);
         }
+        table.watched_until.store(now.0, SeqCst);
         // Ahead of time, since each file takes a thread, and then again for those that have been opened since.
         let stage = (sure_until, sure_until <= now);
         if !is_sure && held_for.replace(stage) != Some(stage) || has_just_lapsed {

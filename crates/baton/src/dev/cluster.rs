@@ -244,6 +244,10 @@ impl Cluster {
         self.dir.join(format!("pid/supervisor-{node}.pid"))
     }
 
+    pub fn sentry_pid_file(&self, node: usize) -> PathBuf {
+        self.supervisor_pid_file(node).with_extension(baton_fuse::SENTRY_COMMAND)
+    }
+
     pub fn pid_file(&self, node: usize) -> PathBuf {
         self.dir.join(format!("pid/node-{node}.pid"))
     }

@@ -13,14 +13,23 @@ use super::{Cluster, mounts, process::Process, ready};
 
 /// How long a killed daemon gets to go before it is taken to be stuck on its own mount.
 const PROMPT_DEATH: Duration = Duration::from_millis(300);
+/// How long a sentry gets to drop the pages and end the mount.
+const SENTRY_PATIENCE: Duration = Duration::from_secs(5);
 /// A signal only waits for the kernel, which at worst is finishing a sync.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn kill(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
     let daemons = Process::find_all(cluster, nodes.iter().copied());
     let supervisors: Vec<_> = daemons.iter().filter_map(|it| it.supervisor(cluster)).collect();
-    let processes: Vec<_> = supervisors.into_iter().chain(daemons).collect();
+    let sentries: Vec<_> = daemons.iter().filter_map(|it| it.sentry(cluster)).collect();
+    let mut processes: Vec<_> = supervisors.into_iter().chain(daemons).collect();
     processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
+    let deadline = Instant::now() + SENTRY_PATIENCE;
+    for sentry in sentries {
+        sentry.ends_within(deadline.saturating_duration_since(Instant::now()));
+        sentry.signal(Signal::KILL)?;
+        processes.push(sentry);
+    }
     let deadline = Instant::now() + PROMPT_DEATH;
     for process in &processes {
         let node = process.node;
@@ -38,8 +47,9 @@ pub fn kill(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
         ensure!(process.ends_within(SIGNAL_PATIENCE), "node {node} is stuck in the kernel");
     }
     // The pids may soon be someone else's.
-    let files =
-        nodes.iter().flat_map(|it| [cluster.pid_file(*it), cluster.supervisor_pid_file(*it)]);
+    let files = nodes.iter().flat_map(|it| {
+        [cluster.pid_file(*it), cluster.supervisor_pid_file(*it), cluster.sentry_pid_file(*it)]
+    });
     files.for_each(|file| drop(fs::remove_file(file)));
     Ok(())
 }

@@ -71,7 +71,16 @@ impl Process {
 
     /// The child that watches over this daemon's mount.
     pub fn supervisor(&self, cluster: &Cluster) -> Option<Self> {
-        let recorded = fs::read_to_string(cluster.supervisor_pid_file(self.node)).ok()?;
+        self.child(&cluster.supervisor_pid_file(self.node))
+    }
+
+    /// The child that ends this daemon's mount, if both it and the supervisor die.
+    pub fn sentry(&self, cluster: &Cluster) -> Option<Self> {
+        self.child(&cluster.sentry_pid_file(self.node))
+    }
+
+    fn child(&self, pid_file: &Path) -> Option<Self> {
+        let recorded = fs::read_to_string(pid_file).ok()?;
         let pid = recorded.split_whitespace().next()?.parse().ok()?;
         let process = Self { node: self.node, pid, handle: open(pid).ok()? };
         let parent = stat_field(Path::new(&format!("/proc/{pid}")), PARENT_FIELD)?;

@@ -111,12 +111,16 @@ fn beside_frozen_node<T: Send>(
     change: impl FnOnce(),
     look: impl FnOnce() -> T + Send,
 ) -> T {
-    let supervisor = fs::read_to_string(cluster.dir().join("pid/supervisor-0.pid")).unwrap();
-    let supervisor: libc::pid_t = supervisor.trim().parse().unwrap();
-    // It would wake from a mere stop.
+    let watchers = ["pid", "mount-sentry"].map(|kind| {
+        let pid = fs::read_to_string(cluster.dir().join(format!("pid/supervisor-0.{kind}")));
+        pid.unwrap().trim().parse::<libc::pid_t>().unwrap()
+    });
+    // They would wake from a mere stop.
     let debug = |request| {
-        // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
-        within(SOON, || (unsafe { libc::ptrace(request, supervisor, 0, 0) } == 0).then_some(()));
+        for pid in watchers {
+            // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
+            within(SOON, || (unsafe { libc::ptrace(request, pid, 0, 0) } == 0).then_some(()));
+        }
     };
     [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(debug);
     signal(cluster.pid(0), libc::SIGSTOP);

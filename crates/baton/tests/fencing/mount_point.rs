@@ -148,10 +148,16 @@ fn run_from(farm: &Farm, dir: &Path) -> (Child, impl Fn() -> bool + use<>) {
     (cat, has_page)
 }
 
+/// Leaves the pages to the next daemon. One that is paused starts no other sentry.
+fn kill_sentry(farm: &Farm) {
+    farm.run("baton dev pause . 0; kill -9 $(<pid/supervisor-0.mount-sentry)");
+}
+
 #[test]
 fn no_page_of_a_dead_mount_is_read_once_the_node_is_back() {
     let farm = Farm::up();
     let (mut cat, has_page) = run_from_the_mount(&farm, 0);
+    kill_sentry(&farm);
     farm.run("baton dev restart . 0");
     within(SOON / 4, || (!has_page()).then_some(()));
     cat.wait().unwrap();
@@ -162,6 +168,7 @@ fn no_page_of_an_unmounted_dead_mount_is_read_and_no_other_program_is_harmed() {
     let farm = Farm::up();
     let (mut cat, has_page) = run_from_the_mount(&farm, 0);
     let (mut bystander, _) = run_from_the_mount(&farm, 1);
+    kill_sentry(&farm);
     farm.run("baton dev kill . 0; umount -il mnt/0; baton dev restart . 0");
     within(SOON / 4, || (!has_page()).then_some(()));
     cat.wait().unwrap();
@@ -173,7 +180,9 @@ fn no_page_of_a_dead_mount_is_read_through_a_bind_mount() {
     let farm = Farm::up();
     farm.run("mkdir alias; mount --bind mnt/0 alias");
     let (mut cat, has_page) = run_from(&farm, &farm.dir().join("alias/bin"));
-    farm.run("umount -il alias; baton dev kill . 0; umount -il mnt/0; baton dev restart . 0");
+    farm.run("umount -il alias");
+    kill_sentry(&farm);
+    farm.run("baton dev kill . 0; umount -il mnt/0; baton dev restart . 0");
     within(SOON / 4, || (!has_page()).then_some(()));
     cat.wait().unwrap();
 }
@@ -188,6 +197,7 @@ fn no_page_of_a_dead_mount_is_read_through_a_descriptor_that_has_no_mapping() {
         rustix::fs::sendfile(&pipe, &frame, Some(&mut 0), 3)
     };
     assert_eq!(send(), Ok(3));
+    kill_sentry(&farm);
     farm.run("baton dev restart . 0; echo new > mnt/1/frame");
     within(SOON / 4, || send().err());
 }

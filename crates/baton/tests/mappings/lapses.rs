@@ -181,7 +181,6 @@ fn a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped() {
     check_mapping(&cluster, Some(supervisor(&cluster)), |_| {});
 }
 
-/// An open bug: nothing runs that could drop the page.
 #[test]
 fn a_mapping_is_not_old_between_the_death_of_both_processes_and_the_next_start() {
     let cluster = Cluster::up();

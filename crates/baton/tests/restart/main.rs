@@ -9,6 +9,7 @@ mod deposits;
 mod failures;
 mod farm;
 mod frame;
+mod sentry;
 mod signals;
 mod versions;
 

@@ -26,6 +26,8 @@ pub const DOOR: &str = "door";
 pub const LOSSES: &str = "losses";
 /// The socket of the last daemon's supervisor, until the next one has accepted the mount from it.
 pub const OFFER: &str = "offer";
+/// That process, which a daemon must reap if it has come by `exec`. The service manager has no copy.
+pub const SENTRY: &str = "sentry";
 
 /// The unit's `FileDescriptorStoreMax` is the same.
 const KEPT_MAX: usize = 32;
@@ -67,6 +69,11 @@ impl Kept {
         if let Err(error) = outcome {
             tracing::warn!(%error, "the service manager cannot keep the mount's descriptors");
         }
+    }
+
+    /// Whether there is a service manager to take deposits.
+    pub fn is_deposited() -> bool {
+        std::env::var_os("NOTIFY_SOCKET").is_some()
     }
 
     pub fn get(&self, name: &str) -> Option<BorrowedFd<'_>> {

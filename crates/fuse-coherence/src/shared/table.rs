@@ -54,6 +54,12 @@ pub struct Table {
     pub is_spent: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.
     pub can_keep: AtomicU64,
+    /// The process id of the latest.
+    pub supervisor: AtomicU64,
+    /// The supervisor has dealt with every window that had ended by then.
+    pub watched_until: AtomicU64,
+    /// Not 0 until the supervisor, which may believe the gate open, has learnt of that.
+    pub has_sentry_shut_gate: AtomicU64,
     /// Not 0 once a whole handover follows this table.
     handover_len: AtomicU64,
     pub ledger: Pages,

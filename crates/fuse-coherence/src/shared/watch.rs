@@ -16,12 +16,14 @@ use std::{
 use baton_fuse_sys::{aside, device::Device, mount};
 use baton_host::Time;
 use baton_wire::Ino;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, kill_process, pidfd_open, waitid,
+};
 
 use super::{
-    MOUNTPOINT_VARIABLE, Supervisor,
+    MOUNTPOINT_VARIABLE, SENTRY_COMMAND, Supervisor,
     holders::{Holder, Holders},
-    kept::{CONNECTION, Kept, OFFER, TABLE},
+    kept::{CONNECTION, Kept, OFFER, SENTRY, TABLE},
     ledger::{Ledger, Pages},
     table::{Shared, THIS_BINARY, Uses},
 };
@@ -38,24 +40,34 @@ pub struct Watch {
     ledger: Ledger,
     inherited: Holders,
     process: Option<Process>,
+    sentry: Option<Process>,
 }
 
-/// A supervisor, and the socket through which it gets descriptors.
+/// A supervisor or a sentry, and the socket through which it gets descriptors.
 pub struct Process(pub Child, UnixDatagram);
 
 impl Process {
     pub fn start(how: &Supervisor, mountpoint: &Path, kept: &Kept) -> io::Result<Self> {
+        let mut command = Command::new(THIS_BINARY);
+        command.arg0(std::env::args_os().next().unwrap_or_default()).args(&how.args);
+        Self::spawn(command.envs(how.env.iter().cloned()), mountpoint, kept).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot start the mount's supervisor: {error}"))
+        })
+    }
+
+    fn spawn(command: &mut Command, mountpoint: &Path, kept: &Kept) -> io::Result<Self> {
         let (ours, theirs) = UnixDatagram::pair()?;
         [&ours, &theirs].into_iter().try_for_each(|end| end.set_nonblocking(true))?;
         kept.send(&ours)?;
-        let mut command = Command::new(THIS_BINARY);
-        command.arg0(std::env::args_os().next().unwrap_or_default()).args(&how.args);
-        command.envs(how.env.iter().cloned()).env(MOUNTPOINT_VARIABLE, mountpoint);
+        command.env(MOUNTPOINT_VARIABLE, mountpoint);
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).current_dir("/");
-        let child = aside::for_spawn(|| command.spawn()).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot start the mount's supervisor: {error}"))
-        })?;
-        Ok(Self(child, ours))
+        Ok(Self(aside::for_spawn(|| command.spawn())?, ours))
+    }
+
+    fn tell(&self, kept: &Kept) {
+        // One that cannot be told must be replaced.
+        let signal = if kept.send(&self.1).is_ok() { Signal::CONT } else { Signal::KILL };
+        let _ = kill_process(Pid::from_child(&self.0), signal);
     }
 }
 
@@ -69,6 +81,11 @@ impl Watch {
     ) -> io::Result<Self> {
         let last_table = kept.get(TABLE).map(|it| Holders::read(&it.try_clone_to_owned()?.into()));
         let inherited = last_table.transpose()?.unwrap_or_default();
+        if let Ok(last) = kept.copy_of(SENTRY) {
+            let reap = move || _ = waitid(WaitId::PidFd(last.as_fd()), WaitIdOptions::EXITED);
+            drop(thread::Builder::new().spawn(reap));
+            kept.set(SENTRY, None);
+        }
         let shared = Shared::create()?;
         let connection = mount::connection_at(mountpoint)?.unwrap_or(0);
         shared.table().connection.store(connection.into(), SeqCst);
@@ -78,7 +95,18 @@ impl Watch {
         kept.set(TABLE, Some(shared.file.try_clone()?.into()));
         let mountpoint = mountpoint.to_owned();
         let (ledger, free) = (Ledger::default(), Vec::new());
-        Ok(Self { how, device, mountpoint, shared, kept, free, ledger, inherited, process: None })
+        Ok(Self {
+            how,
+            device,
+            mountpoint,
+            shared,
+            kept,
+            free,
+            ledger,
+            inherited,
+            process: None,
+            sentry: None,
+        })
     }
 
     /// Starts the supervisor. It is the one to accept an `offer`, so that whenever this process dies,
@@ -95,7 +123,9 @@ impl Watch {
         if !is_ours() {
             return Err(io::Error::other("the new supervisor could not take the mount over"));
         }
-        self.employ(process)
+        self.employ(process)?;
+        self.ensure_sentry();
+        Ok(())
     }
 
     /// Has a descriptor outlive this process, in place of any other of that name. The next daemon of
@@ -103,11 +133,7 @@ impl Watch {
     pub fn keep(&mut self, name: &str, fd: Option<OwnedFd>) {
         Kept::deposit(name, fd.as_ref().map(AsFd::as_fd));
         self.kept.set(name, fd);
-        if let Some(Process(child, socket)) = &self.process {
-            // One that cannot be told must be replaced.
-            let signal = if self.kept.send(socket).is_ok() { Signal::CONT } else { Signal::KILL };
-            let _ = kill_process(Pid::from_child(child), signal);
-        }
+        self.process.iter().chain(&self.sentry).for_each(|it| it.tell(&self.kept));
     }
 
     pub fn kept(&self, name: &str) -> Option<BorrowedFd<'_>> {
@@ -221,6 +247,29 @@ impl Watch {
         {
             tracing::error!(%error, "mapped files could become stale if this node lost touch");
         }
+        if self.process.is_some() && self.device.is_connected() {
+            self.ensure_sentry();
+        }
+    }
+
+    fn ensure_sentry(&mut self) {
+        self.sentry.take_if(|it| matches!(it.0.try_wait(), Ok(Some(_))));
+        if self.sentry.is_none()
+            && let Err(error) = self.start_sentry()
+        {
+            tracing::warn!(%error, "cannot start the mount's sentry");
+        }
+    }
+
+    fn start_sentry(&mut self) -> io::Result<()> {
+        let mut command = Command::new(THIS_BINARY);
+        command.arg0(SENTRY_COMMAND).arg(SENTRY_COMMAND);
+        let sentry = Process::spawn(&mut command, &self.mountpoint, &self.kept)?;
+        let Process(child, _) = self.sentry.insert(sentry);
+        self.kept.set(SENTRY, Some(pidfd_open(Pid::from_child(child), PidfdFlags::empty())?));
+        self.process.iter().for_each(|it| it.tell(&self.kept));
+        let pid_file = self.how.pid_file.as_ref().map(|it| it.with_extension(SENTRY_COMMAND));
+        pid_file.map_or(Ok(()), |file| fs::write(file, format!("{}\n", child.id())))
     }
 
     /// Says so, once, if the supervisor has ended.
@@ -242,6 +291,7 @@ impl Watch {
 
     fn employ(&mut self, process: Process) -> io::Result<()> {
         let pid = self.process.insert(process).0.id();
+        self.shared.table().supervisor.store(pid.into(), SeqCst);
         self.how.pid_file.iter().try_for_each(|file| fs::write(file, format!("{pid}\n")))
     }
 

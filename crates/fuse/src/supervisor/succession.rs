@@ -49,7 +49,7 @@ const STAND_IN_AFTER: Duration = Duration::from_secs(3);
 /// How soon a stand-in is tried again. A failing successor may have had the data directory.
 const STAND_IN_EVERY: Duration = Duration::from_millis(700);
 /// How long calls wait for any daemon before they fail.
-const KEEP_LIMIT: Duration = Duration::from_secs(60);
+pub const KEEP_LIMIT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// How long either side waits for the other's next step.
 const STEP_LIMIT: Duration = Duration::from_secs(5);
