@@ -6,6 +6,7 @@ mod births;
 mod cached_writes;
 mod create;
 mod debts;
+mod directory_locks;
 mod exchanges;
 mod fence;
 mod file_leases;
@@ -92,6 +93,7 @@ pub struct Filesystem {
     catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
+    directory_locks: directory_locks::DirectoryLocks,
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
@@ -154,6 +156,7 @@ impl Filesystem {
             uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,
+            directory_locks: Default::default(),
             movers: Rc::default(),
             turns: turns::Turns::default(),
             open_paths: open_paths::OpenPaths::default(),
@@ -269,7 +272,7 @@ impl Filesystem {
         if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. } | Op::ReleaseDir { .. }) {
             self.caches.heard_from(&request);
         }
-        if matches!(op, Op::Open(_) | Op::OpenDir | Op::Create { .. })
+        if matches!(op, Op::Open(_) | Op::OpenDir(_) | Op::Create { .. })
             && !is_ours
             && request.ino != DOOR
         {
@@ -374,7 +377,7 @@ impl Filesystem {
             Op::Fsync { handle } => Box::pin(self.fsync(request, handle)).await,
             Op::Flush(args) => Box::pin(self.flush(request, &args)).await,
             Op::Release { handle } => Box::pin(self.release(request, handle)).await,
-            Op::OpenDir => self.open_dir(request).await,
+            Op::OpenDir(args) => self.open_dir(request, args.flags).await,
             Op::ReadDir { io, plus: true } if self.lists_for_lifetimes(request) => {
                 self.renew(request, &io)
             }
