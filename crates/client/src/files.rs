@@ -423,11 +423,6 @@ impl Client {
     }
 
     /// `len` is how much of the extent map to ask for, if any.
-    /// For an inode that has no bytes to read.
-    pub async fn open_unread(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
-        self.open_by(ino, access, None).await
-    }
-
     async fn open_by(&self, ino: Ino, access: Access, len: Option<u64>) -> Result<(Attr, Handle)> {
         // From here on a census counts the file as open.
         let file = self.file(ino);

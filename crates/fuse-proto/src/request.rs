@@ -80,7 +80,7 @@ pub enum Op {
     Release {
         handle: u64,
     },
-    OpenDir(abi::OpenIn),
+    OpenDir,
     ReadDir {
         io: abi::IoIn,
         plus: bool,
@@ -177,7 +177,7 @@ fn decode_op(header: &abi::InHeader, mut body: Body) -> Result<Op, Errno> {
         opcode::FSYNC => Op::Fsync { handle: body.take()? },
         opcode::FLUSH => Op::Flush(body.take()?),
         opcode::RELEASE => Op::Release { handle: body.take()? },
-        opcode::OPENDIR => Op::OpenDir(body.take()?),
+        opcode::OPENDIR => Op::OpenDir,
         opcode::READDIR => Op::ReadDir { io: body.take()?, plus: false },
         opcode::READDIRPLUS => Op::ReadDir { io: body.take()?, plus: true },
         opcode::RELEASEDIR => Op::ReleaseDir { handle: body.take()? },

@@ -6,7 +6,6 @@ mod births;
 mod cached_writes;
 mod create;
 mod debts;
-mod directory_locks;
 mod exchanges;
 mod fence;
 mod file_leases;
@@ -93,7 +92,6 @@ pub struct Filesystem {
     catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
-    directory_locks: directory_locks::DirectoryLocks,
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
@@ -156,7 +154,6 @@ impl Filesystem {
             uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,
-            directory_locks: Default::default(),
             movers: Rc::default(),
             turns: turns::Turns::default(),
             open_paths: open_paths::OpenPaths::default(),
@@ -272,7 +269,7 @@ impl Filesystem {
         if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. } | Op::ReleaseDir { .. }) {
             self.caches.heard_from(&request);
         }
-        if matches!(op, Op::Open(_) | Op::OpenDir(_) | Op::Create { .. })
+        if matches!(op, Op::Open(_) | Op::OpenDir | Op::Create { .. })
             && !is_ours
             && request.ino != DOOR
         {
@@ -377,7 +374,7 @@ impl Filesystem {
             Op::Fsync { handle } => Box::pin(self.fsync(request, handle)).await,
             Op::Flush(args) => Box::pin(self.flush(request, &args)).await,
             Op::Release { handle } => Box::pin(self.release(request, handle)).await,
-            Op::OpenDir(args) => self.open_dir(request, args.flags).await,
+            Op::OpenDir => self.open_dir(request).await,
             Op::ReadDir { io, plus: true } if self.lists_for_lifetimes(request) => {
                 self.renew(request, &io)
             }

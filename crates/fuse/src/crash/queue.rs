@@ -128,7 +128,7 @@ fn changes_something(request: &Request, op: &Op) -> bool {
             | Op::Seek(_)
             | Op::Fsync { .. }
             | Op::Flush(_)
-            | Op::OpenDir(_)
+            | Op::OpenDir
             | Op::ReadDir { .. }
             | Op::ReleaseDir { .. }
             | Op::GetXattr { .. }

@@ -59,7 +59,7 @@ fn author(op: &Op) -> Option<Author> {
         | Op::ReadLink
         | Op::Read(_)
         | Op::Seek(_)
-        | Op::OpenDir(_)
+        | Op::OpenDir
         | Op::ReadDir { .. }
         | Op::ReleaseDir { .. }
         | Op::GetXattr { .. }

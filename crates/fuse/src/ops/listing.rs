@@ -90,20 +90,16 @@ impl Page {
 }
 
 impl Filesystem {
-    pub(super) async fn open_dir(self: &Rc<Self>, request: &Request, flags: u32) -> Result {
+    pub(super) async fn open_dir(&self, request: &Request) -> Result {
         self.keep_out_of_spares(request, true).await?;
-        self.listings.borrow_mut().last_handle += 1;
-        let handle = self.listings.borrow().last_handle;
-        // `opendir` has this flag, and `flock(1)` does not.
-        if flags as i32 & libc::O_DIRECTORY == 0 {
-            Box::pin(self.guard_directory(request, handle)).await?;
-        }
+        let mut listings = self.listings.borrow_mut();
+        listings.last_handle += 1;
+        let handle = listings.last_handle;
         self.answer(request, &abi::OpenOut { handle, flags: 0, padding: 0 })
     }
 
     pub(super) fn release_dir(&self, request: &Request, handle: u64) -> Result {
         self.listings.borrow_mut().release(handle);
-        self.leave_directory(handle);
         self.done(request)
     }
 

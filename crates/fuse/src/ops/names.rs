@@ -240,7 +240,7 @@ impl Filesystem {
                     &convert::entry_out(attr.ino, attr, Duration::ZERO, Duration::ZERO),
                 )
             }
-            Op::OpenDir(_) => self.answer(request, &abi::OpenOut::default()),
+            Op::OpenDir => self.answer(request, &abi::OpenOut::default()),
             Op::ReleaseDir { .. } => self.done(request),
             _ => Err(Errno::ACCES),
         }

@@ -115,7 +115,7 @@ impl Server {
         match (op, request.node, self.only) {
             // From now on the kernel opens files without asking, and keeps their pages.
             (Op::Open(_) | Op::Flush(_), ..) => Err(Errno::NOSYS),
-            (Op::OpenDir(_), ..) => {
+            (Op::OpenDir, ..) => {
                 reply(&abi::OpenOut { handle: request.unique, ..Default::default() })
             }
             (Op::ReleaseDir { handle }, ..) => {
