@@ -59,7 +59,7 @@ stop of 3 s every waiting reader on the node stood until Linux took the lease aw
 | Take calls without an `open` | `O_PATH` gives `EINVAL`, and so does every flag of `fanotify_init` that would report a file by its handle. With `FAN_REPORT_FD_ERROR` the holder still gets `EPERM`. |
 | Close the group with the call still queued | The read is right, and the lease whole. But every other call in the queue goes unjudged too, so a copy would report the old end. |
 | Exempt leased files by marks of their own | Not built. Making a mark checks the file's permissions, which asks the daemon that is stopped. |
-| Borrow the holder's descriptor, and give its lease up while the call is taken | Not built. An `open` in that moment would pass without the holder's being told, which is worse than an error. |
+| Borrow the holder's descriptor, and give its lease up while the call is taken | Built, in the commit "Try lifting write leases while calls are taken from the gate", and removed. After a stop of 3 s the read was right in 5 runs of 5, against none. But each time `F_GETLEASE` showed no lease for a moment, with no signal. In 1 run of 3 a rival's `open` passed in that moment, before the holder could save what it had cached. That is worse than an error. |
 
 `gate::a_reader_with_a_write_lease_holds_up_no_other_reader_after_a_lapse` failed before. `a_reader_with_a_write_lease_waits_through_a_lapse` is expected to fail.
 We expected a named pipe with no writer to block that `open` too, but its reads do not meet the gate.

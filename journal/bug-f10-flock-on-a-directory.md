@@ -25,6 +25,16 @@ On each of the others the daemon holds an `flock` itself, until `/proc/locks` sh
 So it does exclude. But a program that is right today, and keeps to one node, fails for an `ls` elsewhere. It was removed. The time could be tuned, since it is mostly the trial's own polling. The refusals cannot all go:
 two nodes have the directory open, neither is asked before it grants, so one must refuse a lone locker. The trial also lacked a handover, and any fencing of a holder whose lease ends.
 
-**Left to try.** Stand-ins only for opens that lack the flags of `opendir`. That would spare listings, and cover `flock(1)`, but not a lock on `dirfd`.
+**Sparing listings was tried too,** in the commit "Try stand-in locks only for directories that are not opened to be listed". It put stand-ins up only for opens without `O_DIRECTORY`, as that of `flock(1)` is. One run each:
+
+| | Without | With |
+|---|---|---|
+| The counter | 20 | 60 |
+| A lone `LOCK_NB` is refused, while another node has the directory open by `opendir` | 0 of 100 | 0 of 100 |
+| The same beside a plain `open`, as for an `fsync` of the directory: with a new descriptor each time | 0 of 100 | 8 of 100 |
+| And with one descriptor | 0 of 100 | 98 of 100 |
+| `flock -s -n` beside another node's shared lock | granted | refused |
+
+So right programs still fail, and it was removed. The last row cannot be mended without a loss elsewhere: a stand-in must be exclusive to keep a reader from another node's writer, and neither daemon is asked which mode its kernel grants.
 
 **Test.** `fencing`: `a_lock_on_a_directory_excludes_other_nodes`, which is expected to fail.

@@ -48,6 +48,21 @@ So an `open` does not wait for the reader's node, and the lease is decided by wh
 a right lease. The only way out is for each `open` for writing to wait for every mount that may have the file open, which is a further round trip in each append to a manifest. Doing so only for leased files does not help: the lease
 to be refused does not exist yet, and one that does is granted before any daemon hears of it.
 
+The half that needs no such wait was built, in the commit "Try refusing leases beside another node's writer". An `open` for reading asked the leader for writers, and the daemon kept a stand-in while there was one. One run each, of 20 tries:
+
+| | Without | With | Right |
+|---|---|---|---|
+| A read lease is refused, and the writer opened first | 0 | 20 | 20 |
+| A write lease, likewise | 0 | 20 | 20 |
+| A read lease is refused, and the writer opened second | 0 | 0 | 20 |
+| A write lease is refused beside another node's reader | 0 | 0 | 20 |
+| A read lease is refused just after the writer's `close` | 0 | 20 | 0 |
+| `inotify` shows `IN_CLOSE_WRITE` while the writer is still at work | no | yes | no |
+| A warm `open` and `close`, median | 44 µs | 182 µs | |
+
+It was removed. A stand-in from `fanotify` would spare `inotify`. But the false refusal stays, since the writer's daemon hears of a last `close` only after that has returned.
+And the manual says that a lease is granted beside another node's writer, so a program that caches a growing log would fail.
+
 **Out of touch, the break comes only as the node catches up.** With the holder's daemon stopped, another node's `close` returns after a window, as promise 5 needs, and `F_GETLEASE` still gives `F_RDLCK`.
 A node that hears nothing cannot tell that from a run with no writer. The supervisor [could break every lease](bug-m11-running-programs-and-leases.md#read-leases-can-be-mirrored-after-all) as the window ends, but it would do so in both runs:
 

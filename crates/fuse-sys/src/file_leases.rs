@@ -66,38 +66,3 @@ pub fn has_broken_leases(device: u32, ino: Ino) -> bool {
     let Ok(locks) = fs::read_to_string("/proc/locks") else { return true };
     locks.lines().any(|lock| lock.contains(" BREAKING ") && lock.contains(&file))
 }
-
-/// Gives up the mount's write leases for the time of `work`, through their holders' own descriptors.
-pub fn without_write_leases<T>(device: u32, work: impl FnOnce() -> T) -> T {
-    // SAFETY: these commands take only numbers.
-    let control = |file: &OwnedFd, command, value: i32| unsafe {
-        libc::fcntl(file.as_raw_fd(), command, value)
-    };
-    let (locks, ours) =
-        (fs::read_to_string("/proc/locks").unwrap_or_default(), format!(" 00:{device:02x}:"));
-    let leases = locks
-        .lines()
-        .filter(|it| it.contains("LEASE") && it.contains(" WRITE ") && it.contains(&ours));
-    let holders = leases.filter_map(|it| it.split_whitespace().nth(4)?.parse().ok());
-    let files = holders
-        .flat_map(crate::processes::descriptors)
-        .flatten()
-        .filter(|it| it.file.connection == device);
-    let files = files
-        .filter_map(|it| it.duplicate().ok()?)
-        .filter(|it| control(it, libc::F_GETLEASE, 0) == libc::F_WRLCK);
-    let lifted = Vec::from_iter(files.map(|file| {
-        let owner = control(&file, libc::F_GETOWN, 0);
-        control(&file, libc::F_SETLEASE, libc::F_UNLCK);
-        (file, owner)
-    }));
-    let outcome = work();
-    for (file, owner) in lifted {
-        if control(&file, libc::F_SETLEASE, libc::F_WRLCK) != 0 && owner > 0 {
-            // SAFETY: as above.
-            unsafe { libc::kill(owner, libc::SIGIO) };
-        }
-        control(&file, libc::F_SETOWN, owner);
-    }
-    outcome
-}

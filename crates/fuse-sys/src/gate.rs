@@ -153,9 +153,6 @@ impl Gate {
             let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
             let status = rustix::fs::statx(&file, "", flags, StatxFlags::INO);
             let ino = status.map_or(Ino::default(), |status| Ino(status.stx_ino));
-            // Only the number is needed, and the open file would bar a write lease.
-            let mut file = file;
-            let _ = rustix::io::dup3(&self.0, &mut file, rustix::io::DupFlags::CLOEXEC);
             Waiter { ino, thread: event.pid as u32, file }
         };
         buffer[..len].as_chunks().0.iter().map(waiter).collect()

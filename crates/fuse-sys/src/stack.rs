@@ -48,10 +48,6 @@ impl Stack {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
 
-    pub fn populates(&self) -> bool {
-        self.0.contains(" __mm_populate+")
-    }
-
     pub fn is_in_chown(&self) -> bool {
         self.0.contains(" chown_common")
     }

@@ -15,10 +15,6 @@ use super::{Filesystem, Result, programs::Use};
 const BREAK_TIME: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
-const STAND_IN: rustix::fs::OFlags = rustix::fs::OFlags::from_bits_retain(
-    (libc::O_WRONLY | libc::O_NONBLOCK | libc::O_NOATIME) as u32,
-);
-
 impl Filesystem {
     /// Call it after a refresh. A holder that was told earlier could take a new lease, and fill its cache
     /// again from the old pages.
@@ -37,28 +33,6 @@ impl Filesystem {
     pub async fn announce_stores(&self, ino: Ino) {
         // A failure has been logged, and the refresh that follows the commit tries again.
         let _ = self.break_read_leases(ino).await;
-    }
-
-    /// Has the kernel refuse leases for as long as another node has the file open for writing.
-    pub(super) async fn stand_in_for_writers(self: &std::rc::Rc<Self>, ino: Ino) {
-        let has_writer =
-            async move |it: &Self| it.client.check_use(ino, Use::Run).await == Err(Errno::TXTBSY);
-        if !has_writer(self).await {
-            return;
-        }
-        let stand_in = self.caches.door.lend_file(ino, |file| {
-            let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
-            rustix::fs::open(path, STAND_IN, rustix::fs::Mode::empty())
-        });
-        let (stand_in, filesystem) = (stand_in.await, self.clone());
-        self.host().spawn(async move {
-            while filesystem.caches.with_inode(ino, |it| it.readers > 0) == Some(true)
-                && has_writer(&filesystem).await
-            {
-                filesystem.host().sleep(LOOK_EVERY).await;
-            }
-            filesystem.lookers.run(move |_| drop(stand_in)).await;
-        });
     }
 
     /// Gives whether some holder has yet to give its lease up.
@@ -93,12 +67,6 @@ impl Filesystem {
 
     /// Serves the `open` that breaks leases. A refresh waits for that, so it must wait for nothing.
     pub fn answer_lease_breaker(&self, request: &Request, op: &Op) -> bool {
-        if matches!(op, Op::Open(args) if args.flags & STAND_IN.bits() == STAND_IN.bits())
-            && baton_fuse_sys::caller::is_from_process(request, std::process::id())
-        {
-            baton_fuse_sys::gate::Gate::answer_open(&self.caches.device, request.unique);
-            return true;
-        }
         if !matches!(op, Op::GetAttr(_) | Op::GetXattr { .. } | Op::Open(_))
             || !self.caches.is_lease_breaker(request.pid)
         {

@@ -26,7 +26,7 @@ use super::{
 const COOL_DOWN: Duration = Duration::from_secs(5);
 
 impl Filesystem {
-    pub(super) async fn open(self: &Rc<Self>, request: &Request, args: &abi::OpenIn) -> Result {
+    pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
         let round = self.caches.watch.borrow().round_of_exemptions();
         let (_, opened) = self.open_file(request, self.own_file(request)?, flags).await?;
@@ -38,9 +38,6 @@ impl Filesystem {
         {
             self.close(request.ino, opened.handle).await;
             return Err(error);
-        }
-        if !flags.writes() {
-            Box::pin(self.stand_in_for_writers(request.ino)).await;
         }
         if let Some(round) = round.filter(|_| flags.reads()) {
             Box::pin(self.exempt_from_gate(request.ino, round)).await;

@@ -110,11 +110,9 @@ impl Gatekeeper {
         self.rounds.update(|rounds| rounds.map(|rounds| rounds - 1));
         self.count(caches, self.in_hand.get() + 1);
         let (gate, taking, room) = (self.gate.get_ref().clone(), self.taking.clone(), room());
-        let device = caches.watch.borrow().connection();
         let taken = self.taker.run(move |_| {
             taking.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, SeqCst);
-            let taken =
-                baton_fuse_sys::file_leases::without_write_leases(device, || gate.take(room));
+            let taken = gate.take(room);
             taking.store(0, SeqCst);
             taken
         });

@@ -34,18 +34,6 @@ impl Filesystem {
                     Box::pin(self.caches.give_way(request.ino, pages, request.unique)).await;
                     return Ok(());
                 }
-                Err(error) if self.client.check(Handle(args.handle)).is_err() => {
-                    let stack =
-                        baton_fuse_sys::stack::Stack::of_caller(self.host(), request.pid).await;
-                    // Only a fatal signal ends that loop.
-                    if stack.is_some_and(|it| it.populates())
-                        && let Some(caller) = rustix::process::Pid::from_raw(request.pid as i32)
-                    {
-                        let _ =
-                            rustix::process::kill_process(caller, rustix::process::Signal::KILL);
-                    }
-                    return Err(error);
-                }
                 parts => (parts?, false),
             }
         } else {
