@@ -4,7 +4,7 @@
 
 | Seen | Cause | The fix to try |
 |---|---|---|
-| brim-2: with exhausted disks and one dead workstation, 630 files were deleted in 60 s, and no room came back. With it alive, 4,000 went in 19 s | `pace_unlink` (`shard/src/leader/exhaustion.rs`) counts orphans that no census may take | On an exhausted shard, shorten the grace of orphans that the absent mount has not named |
+| brim-2: a dead mount kept a full cluster full | | [Fixed](bug-brim-2-a-dead-mount-kept-a-full-cluster-full.md) |
 | brim-3: positions were wrong with `O_APPEND` set by `F_SETFL` | | [Fixed](bug-brim-3-appenders-that-were-not-declared.md) |
 | brim-4: a program could be run beside its writer on a node that had been away | | [Fixed](bug-brim-4-a-returned-writer-was-not-asked.md) |
 

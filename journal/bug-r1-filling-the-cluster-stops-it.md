@@ -77,3 +77,14 @@ On a tight disk a follower now takes only as much of a message as it can pay for
 **Limits.** A key's cost is still an estimate. Entries that prune a snapshot, recount a quota or release a dead node's locks keep their size, which the reserve of a disk under about 256 MiB may not cover. That was not tried.
 
 **Its test.** The simulator's `cluster`: `full_disks::many_programs_at_once_can_empty_a_cluster_that_is_full_of_small_files`. Before the fix an unlink gave `EIO`.
+
+## Unlinks were refused
+
+**Found by** the test above, on another seed. Unlinks outran the census, which came 3 s later, and met the limit of 2,048 orphans.
+
+**Fix.** No unlink is refused. On an exhausted shard it waits while 512 orphans have yet to be asked about, and the census comes at the next tick, for every kind of inode.
+A mount's answer no longer waits for its removals, which open nothing. That was the cycle that had made waiting fail. Orphans that are in use do not count, so they hold nobody up.
+
+A higher limit was the other choice. It only moves the seed that fails. The one refusal left is between a recovery and its repair, when nothing may be reclaimed.
+
+**Tests.** `full_disks::no_unlink_is_refused_as_a_full_cluster_is_emptied`, which failed before, and `a_full_cluster_can_be_emptied_on_any_seed`.

@@ -16,7 +16,23 @@ freed no space, and deleting a file whose copies were out of reach no longer mad
 
 **Cost.** Up to 16,384 numbers for each mount in a leader's memory. A dead node's files keep their space for longer.
 
-**What is left.** A file that was opened in the two minutes before the absence, and unlinked during it, is unknown. A new leader knows none.
-
 **Tests.** The simulator's `cluster`: `names::an_open_file_with_no_name_outlasts_a_long_absence_of_its_node`, which failed before, `an_open_file_outlasts_an_absence…` and `a_mount_that_has_left_keeps_no_orphan`.
-`a_file_that_was_opened_just_before_an_absence_outlasts_it` is expected to fail.
+
+## Gaps in that fix
+
+| Gap | Fix | Test in `names` |
+|---|---|---|
+| A file that was opened since the last keep-alive was unknown | A mount names each file that stays open for reading through two renewals, and a leader remembers a silent mount's watches | `a_file_that_was_opened_just_before_an_absence_outlasts_it`, which failed before |
+| A new leader knew none | What an absent mount has is logged, from level 8 | `…_during_which_its_shard_changes_its_leader`, which failed before |
+| A file that had been closed for up to five minutes kept its room for three days | A leader forgets it at the next sweep of its watches, within 10 s | `a_dead_mount_keeps_no_room_for_a_file_that_it_had_closed` |
+
+This costs a message to the shard when a file has been open for 0.4 to 0.8 s, and one every 10 s while any is. `open` itself does nothing more.
+
+**What is left.** A file that was opened under a token in the last 0.8 s is unknown: `a_file_that_was_opened_as_an_absence_began_outlasts_it` is expected to fail. So are all, if the leader fails before it has logged the absence.
+Keeping whatever is unknown is the design that failed above. The only other is a commit for each `open`.
+
+## Ten minutes, or an open file
+
+The manual of 0.3.0 said both that an open file stays usable after an unlink, and that a dead node's unlinked files keep their space for ten minutes. No design keeps both for a file that the node has open.
+Take two runs in which a node opens a file too large for it to copy, and falls silent. In one it is dead, and in the other it wakes after an hour and reads. For that hour the other nodes get the same messages in both, so they free the file in both or in neither.
+We keep the file, since unused room harms nobody. It counts under no quota, and goes as soon as any disk is full. Every other file goes after ten minutes, as before.

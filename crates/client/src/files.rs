@@ -45,6 +45,8 @@ pub(crate) struct Files {
     by_ino: Map<Ino, Weak<File>>,
     handles: Map<Handle, Rc<Open>>,
     pub(crate) last_handle: u64,
+    /// What that was at the last renewal but one, and at the last.
+    last_handle_at_renewals: [u64; 2],
     /// No close is announced before then.
     pub(crate) next_announcement: Time,
     /// The size of `by_ino` at which its dead entries are next cleared out.
@@ -489,10 +491,11 @@ impl Client {
     }
 
     pub(crate) async fn on_census(self, census: Census) -> Option<Vec<Ino>> {
-        // The answer to an earlier create may still be on its way to us.
+        // The answer to an earlier create may still be on its way to us. A removal opens nothing, and
+        // on full disks it waits for this census.
         let channel = self.channel(census.session, census.shard);
         let sent_before = channel.next_seq();
-        channel.changed.until(|| channel.done_below() >= sent_before).await;
+        channel.changed.until(|| channel.has_only_removals_below(sent_before)).await;
         let is_open = |ino: &Ino| self.file_if_open(*ino).is_some();
         let closed: Vec<_> = census.inos.iter().copied().filter(|ino| !is_open(ino)).collect();
         let mut unused = Set::from_iter(closed.iter().copied());
@@ -511,6 +514,29 @@ impl Client {
         self.0.kernel.caught_up().await;
         inos.retain(|ino| self.file_if_open(*ino).is_some_and(|file| file.handles.get() > 0));
         inos
+    }
+
+    /// Names the files that have stayed open for reading since the last renewal. An open under a token tells
+    /// the leader nothing, and it keeps an unlinked file through our absence only if it knows of it.
+    pub(crate) fn name_lasting_opens(&self) {
+        let (mut files, mut by_shard) = (self.0.files.borrow_mut(), BTreeMap::<_, Vec<_>>::new());
+        let [named, seen] = files.last_handle_at_renewals;
+        files.last_handle_at_renewals = [seen, files.last_handle];
+        if named == seen {
+            return;
+        }
+        for (handle, open) in &files.handles {
+            if named < handle.0 && handle.0 <= seen && !open.access.write {
+                by_shard.entry(open.file.ino.shard()).or_default().push(open.file.ino);
+            }
+        }
+        for (shard, mut inos) in by_shard {
+            // The next keep-alive names whatever this misses.
+            inos.truncate(KEEP_ALIVE_BATCH);
+            self.spawn(|client| async move {
+                client.ask_once(shard, Query::Watch { inos }).await;
+            });
+        }
     }
 
     /// Keeps files that are in use readable however long ago they were unlinked.

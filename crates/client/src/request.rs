@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     future::poll_fn,
     pin::pin,
     rc::Rc,
@@ -41,7 +41,8 @@ pub(crate) struct Channel {
     /// When a request last ended, or the leader was last doubted.
     pub(crate) quiet_since: Cell<Time>,
     next_seq: Cell<u64>,
-    unanswered: RefCell<BTreeSet<u64>>,
+    /// Each with whether it is known to be a removal.
+    unanswered: RefCell<BTreeMap<u64, bool>>,
     abandoned_below: Cell<u64>,
     seen_below: Cell<u64>,
     seen_sent: Cell<u64>,
@@ -59,7 +60,11 @@ impl Channel {
     }
 
     pub(crate) fn done_below(&self) -> u64 {
-        self.unanswered.borrow().first().copied().unwrap_or(self.next_seq())
+        self.unanswered.borrow().keys().next().copied().unwrap_or(self.next_seq())
+    }
+
+    pub(crate) fn has_only_removals_below(&self, seq: u64) -> bool {
+        self.unanswered.borrow().range(..seq).all(|(_, is_removal)| *is_removal)
     }
 }
 
@@ -215,7 +220,7 @@ impl Client {
     ) -> Pending<'_> {
         let channel = self.channel(session, shard);
         let seq = channel.next_seq.replace(channel.next_seq() + 1);
-        channel.unanswered.borrow_mut().insert(seq);
+        channel.unanswered.borrow_mut().insert(seq, false);
         self.0.cache.borrow_mut().shard(shard).begin_change(&touched);
         if !channel.reporting.replace(true) {
             self.spawn(|client| client.report_seen(channel.clone()));
@@ -240,6 +245,9 @@ impl Client {
         change: Change,
     ) -> std::result::Result<Answer, Abandoned> {
         let (channel, shard) = (&pending.channel, pending.channel.shard);
+        if matches!(change, Change::Remove { .. }) {
+            channel.unanswered.borrow_mut().insert(pending.seq, true);
+        }
         let own = self.own_change(&change);
         let has_premises = change.needs_permission() && self.0.host.level().get() >= premise::LEVEL;
         let premises = if has_premises { self.0.premises.borrow().clone() } else { Vec::new() };

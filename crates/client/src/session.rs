@@ -297,6 +297,7 @@ impl Client {
         if self.session_is(id) {
             self.open_window(id, sent, renewal);
             self.declare_level();
+            self.name_lasting_opens();
         }
         let has_news = || {
             let session = self.0.session.borrow();

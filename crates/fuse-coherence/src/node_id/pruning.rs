@@ -53,7 +53,8 @@ impl Caches {
         let has = |ino: &Ino| self.inodes.borrow().contains_key(ino);
         inos.retain(has);
         if inos.is_empty() || !self.device.prune(&[]) {
-            return Vec::new();
+            inos.retain(|ino| is_kept_alive(self.inodes.borrow()[ino].told().kind, false));
+            return inos;
         }
         self.start_pruning(&inos);
         let mut left = inos.iter().peekable();

@@ -1,15 +1,20 @@
 //! What mounts had in use when they were last heard.
 //!
 //! Read-only handles outlive an expiry, so the silence of a mount that is cut off or asleep shows nothing.
+//! What an absent one has is logged, for later leaders.
 
 use std::time::Duration;
 
 use baton_host::{Map, Set, Time};
 use baton_wire::{
-    Ino, NodeId,
+    Ino, Level, NodeId,
     map::{ClusterMap, Standing},
-    timing::KEEP_ALIVE_EVERY,
+    shard::Refusal,
+    timing::{KEEP_ALIVE_EVERY, LEASE},
 };
+
+use super::Leader;
+use crate::state::{Command, reclaim::Absence};
 
 /// A mount that has been away for longer is taken for dead.
 const ABSENCE_MAX: Duration = Duration::from_secs(3 * 24 * 3600);
@@ -17,43 +22,124 @@ const ABSENCE_MAX: Duration = Duration::from_secs(3 * 24 * 3600);
 const PERIOD: Duration = KEEP_ALIVE_EVERY.saturating_add(Duration::from_secs(30));
 /// The most inodes that are noted for one mount in a period.
 const NOTED_MAX: usize = 8192;
+/// The most that are logged for one while the shard may not grow: about a page.
+const CRAMPED_MAX: usize = 400;
 
 #[derive(Default)]
-pub struct Absentees(Map<NodeId, Mount>);
+pub struct Absentees {
+    mounts: Map<NodeId, Mount>,
+    /// Those that have an [`Absence`] in the log.
+    logged: Set<NodeId>,
+    first_review: Option<Time>,
+}
 
 #[derive(Default)]
 struct Mount {
     /// What it has named in this period, and in the one before. No period ends while it is away.
     in_use: [Set<Ino>; 2],
     period_began: Time,
-    away_since: Option<Time>,
+    /// When it is taken for dead, if it is away or has only just come back.
+    awaited_until: Option<Time>,
+    /// The log has its absence, with all that it has named.
+    is_logged: bool,
+    /// It has been in touch in this term, and so has named its open files.
+    has_said_all: bool,
+}
+
+impl Mount {
+    fn named(&self) -> impl Iterator<Item = Ino> {
+        self.in_use[0].union(&self.in_use[1]).copied()
+    }
 }
 
 impl Absentees {
     pub fn note_in_use(&mut self, node: NodeId, inos: &[Ino]) {
-        let [noted, _] = &mut self.0.entry(node).or_default().in_use;
+        let Mount { in_use: [noted, _], is_logged, .. } = self.mounts.entry(node).or_default();
+        *is_logged &= inos.iter().all(|ino| noted.contains(ino));
         noted.extend(inos.iter().take(NOTED_MAX - noted.len()));
     }
 
+    pub fn note_closed(&mut self, node: NodeId, ino: Ino) {
+        for noted in self.mounts.get_mut(&node).into_iter().flat_map(|it| &mut it.in_use) {
+            noted.remove(&ino);
+        }
+    }
+
     pub fn may_have(&self, ino: Ino) -> bool {
-        self.0.values().flat_map(|mount| &mount.in_use).any(|inos| inos.contains(&ino))
+        self.mounts.values().flat_map(|mount| &mount.in_use).any(|inos| inos.contains(&ino))
+    }
+
+    pub fn has_said_all(&self, node: NodeId) -> bool {
+        self.mounts.get(&node).is_some_and(|it| it.has_said_all && it.in_use.iter().all(|it| it.len() < NOTED_MAX))
+    }
+
+    pub fn named_by(&self, is_meant: impl Fn(NodeId) -> bool) -> Set<Ino> {
+        self.mounts.iter().filter(|(node, _)| is_meant(**node)).flat_map(|(_, it)| it.named()).collect()
     }
 
     /// Says whether the grace period alone could end too soon for something that a mount has named.
     pub fn review(&mut self, map: &ClusterMap, now: Time) -> bool {
-        self.0.retain(|node, mount| {
+        if now - *self.first_review.get_or_insert(now) > 2 * LEASE {
+            for (node, _) in map.sessions.iter().filter(|(_, it)| it.expired_through < it.incarnation) {
+                self.mounts.entry(*node).or_default().has_said_all = true;
+            }
+        }
+        self.mounts.retain(|node, mount| {
             let is_listed = map.nodes.get(node).is_some_and(|it| it.standing != Standing::Removed);
             let Some(info) = map.sessions.get(node).filter(|_| is_listed) else { return false };
             if info.expired_through >= info.incarnation {
                 mount.period_began = now;
-                return !info.has_left && now - *mount.away_since.get_or_insert(now) < ABSENCE_MAX;
+                return !info.has_left && now < *mount.awaited_until.get_or_insert(now + ABSENCE_MAX);
             }
             if now - mount.period_began >= PERIOD {
                 mount.in_use[1] = std::mem::take(&mut mount.in_use[0]);
-                (mount.period_began, mount.away_since) = (now, None);
+                (mount.period_began, mount.awaited_until, mount.is_logged) = (now, None, false);
             }
             true
         });
-        self.0.values().any(|mount| mount.away_since.is_some())
+        self.mounts.values().any(|it| it.awaited_until.is_some() && it.named().next().is_some())
+    }
+}
+
+impl Leader {
+    /// Call it once the entries of earlier terms have been applied.
+    pub(super) fn load_absences(&self) {
+        let (now, today) = (self.host().now(), self.host().wall_clock());
+        let mut absentees = self.suspects.absentees.borrow_mut();
+        for (node, Absence { until, inos }) in self.records().absences() {
+            let left = Duration::from_secs(until.saturating_sub(today.secs).max(0) as u64);
+            let mount = absentees.mounts.entry(node).or_default();
+            mount.in_use[1].extend(inos);
+            (mount.period_began, mount.awaited_until) = (now, Some(now + left.min(ABSENCE_MAX)));
+            absentees.logged.insert(node);
+        }
+    }
+
+    pub(super) async fn log_absences(&self) -> Result<(), Refusal> {
+        while self.host().level().get() >= Level(8)
+            && let Some(command) = self.next_absence_command()
+        {
+            self.propose(command).await?;
+        }
+        Ok(())
+    }
+
+    fn next_absence_command(&self) -> Option<Command> {
+        let Absentees { mounts, logged, .. } = &mut *self.suspects.absentees.borrow_mut();
+        let is_over = |node: &NodeId| mounts.get(node).is_none_or(|it| it.awaited_until.is_none());
+        if let Some(node) = logged.iter().copied().find(is_over) {
+            logged.remove(&node);
+            return Some(Command::NoteAbsence { node, absence: None });
+        }
+        let limit = if self.fitness.room.may_grow(self.shard) { usize::MAX } else { CRAMPED_MAX };
+        mounts.iter_mut().find_map(|(&node, mount)| {
+            let left = mount.awaited_until.filter(|_| !mount.is_logged)? - self.host().now();
+            mount.named().next()?;
+            mount.is_logged = true;
+            logged.insert(node);
+            let until = self.host().wall_clock().secs + left.as_secs() as i64;
+            let absence = Some(Absence { until, inos: mount.named().take(limit).collect() });
+            Some(Command::NoteAbsence { node, absence })
+        })
     }
 }

@@ -58,6 +58,7 @@ impl Leader {
     pub(super) fn start_chores(self: &Rc<Self>) {
         // Earlier leaders may have committed transactions without telling everyone.
         self.records().decisions().for_each(|(txn, decision)| self.spread(txn, decision));
+        self.load_absences();
         self.spawn(self.clone().collect_garbage());
         self.spawn(self.clone().finish_cuts());
         self.spawn(self.clone().reap_orphans());
@@ -82,6 +83,9 @@ impl Leader {
                 changed.await;
                 continue;
             };
+            self.remember_open_files(|session| {
+                self.map.get().has_expired(session) && !self.records().is_fenced(session)
+            });
             self.propose(command).await?;
             self.tokens.borrow_mut().drop_sessions(|session| self.records().is_released(session));
             self.acquaintances.borrow_mut().forget(&self.map.get());

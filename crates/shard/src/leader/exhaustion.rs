@@ -2,22 +2,20 @@
 //!
 //! It is a list of what is allowed, so a new kind of change is refused until it is shown to be harmless.
 
-use baton_wire::{Ino, fs::LockMode, shard::Change};
+use baton_wire::{fs::LockMode, shard::Change};
 
 use super::Leader;
 use crate::state::{change::Order, locks::Claim, steps::Step};
 
-/// An unlink adds a record, and frees pages only once its orphan has gone. So beside this many orphans
-/// it is slowed down. It cannot wait for them: a mount answers a census only after its own changes.
-const ORPHANS_SLOW: usize = 512;
-/// Beside this many it is refused.
-const ORPHANS_MAX: usize = 2048;
+/// An unlink adds a record, and frees pages only once its orphan has gone. So it waits while this many
+/// have yet to be asked about.
+const UNASKED_MAX: usize = 512;
 
 impl Leader {
     pub(super) async fn can_afford(&self, order: &Order) -> bool {
         let (records, session) = (self.records(), order.session);
         match order.change {
-            Change::Remove { .. } => self.pace_unlink().await,
+            Change::Remove { .. } => self.make_room_for_unlink().await,
             Change::SetAttr { ino, ref set } => {
                 set.size.zip(records.inode(ino)).is_some_and(|(size, it)| size < it.attr.size)
             }
@@ -41,20 +39,27 @@ impl Leader {
     pub(super) fn can_afford_step(&self, step: &Step) -> bool {
         match step {
             Step::Bind { was, to, .. } => to.is_none() || to == was,
-            Step::Unlink { .. } => !self.has_orphans(ORPHANS_MAX),
+            Step::Unlink { .. } => !(self.map.get().awaits_repair() && self.lags_in_census()),
             Step::LockMoves | Step::Require(_) => true,
             _ => false,
         }
     }
 
-    async fn pace_unlink(&self) -> bool {
-        if self.has_orphans(ORPHANS_SLOW) {
+    /// False only if nothing may be reclaimed until an operator has acted. If a mount never answers
+    /// the census, the grace period ends the wait.
+    pub(super) async fn make_room_for_unlink(&self) -> bool {
+        while self.fitness.room.is_exhausted(self.shard) && self.lags_in_census() {
+            if self.map.get().awaits_repair() {
+                return false;
+            }
+            self.advanced_at.set(Some(self.host().now()));
             self.tick().await;
         }
-        !self.has_orphans(ORPHANS_MAX)
+        true
     }
 
-    fn has_orphans(&self, count: usize) -> bool {
-        self.records().orphans((0, Ino(0)), u64::MAX, count).len() == count
+    fn lags_in_census(&self) -> bool {
+        let asked_through = self.suspects.pressed_through.get();
+        self.records().orphans(asked_through, u64::MAX, UNASKED_MAX).len() == UNASKED_MAX
     }
 }

@@ -4,13 +4,16 @@
 //! is unused. It is a short cut and no more: whenever anything is unclear, the grace period decides.
 //! While there is room, that does not end for what an absent mount has said that it has.
 //!
+//! A full shard takes an absent mount to have only what it has said, if this leader was there to hear it.
+//! An exhausted one cannot wait, since its unlinks do. It believes that of any, and asks at once, about every kind of inode.
+//!
 //! Between a recovery and its repair nothing is reclaimed, since an inode with no links may have a name.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
+use std::{cell::{Cell, RefCell}, collections::BTreeSet, rc::Rc, time::Duration};
 
 use baton_host::Set;
 use baton_wire::{
-    Ino, SessionId, fs::Kind, map::Standing, shard::Refusal, timing::ORPHAN_GRACE, token::Census,
+    Ino, NodeId, SessionId, fs::Kind, map::Standing, shard::Refusal, timing::ORPHAN_GRACE, token::Census,
 };
 use futures::future::join_all;
 
@@ -37,6 +40,8 @@ pub struct Suspects {
     unseen: RefCell<Set<Ino>>,
     /// Their removal is in the log, so showing them now would let an open succeed in vain.
     doomed: RefCell<Set<Ino>>,
+    /// How far in the queue censuses have got while the shard was exhausted.
+    pub pressed_through: Cell<(u64, Ino)>,
     pub absentees: RefCell<Absentees>,
 }
 
@@ -68,6 +73,7 @@ impl Leader {
             let has_room =
                 may_grow && !self.map.get().nodes.values().any(|it| it.is_serving() && it.full);
             let has_absentees = absentees.borrow_mut().review(&self.map.get(), self.host().now());
+            self.log_absences().await?;
             // The extents of an orphan that a snapshot has would only move, which takes room.
             if !may_grow && records.keeping().latest > 0 {
                 passed = self.reap_all_but(|ino| records.has_past(ino), passed, through).await?;
@@ -119,37 +125,58 @@ impl Leader {
         // This map lists every session that an earlier leader can have told of a file.
         let term = || self.map.get().shards.get(&self.shard).map(|info| info.term);
         self.map.changed().until(|| term() >= Some(self.term)).await;
-        let mut passes = CENSUS_AFTER.map(|delay| (Lag::new(delay), (0, Ino(0))));
+        let mut passes = CENSUS_AFTER.map(|delay| (Lag::new(delay), Cell::default()));
         loop {
             for (lag, done) in &mut passes {
                 let through = lag.tick(&self).await;
-                while let batch = self.records().orphans(*done, through, CENSUS_BATCH)
-                    && let Some(&last) = batch.last()
-                    && !self.map.get().awaits_repair()
-                    && self.take_census(batch.iter().map(|(_, ino)| *ino)).await?
-                {
-                    *done = last;
-                }
+                self.ask_about(done, through, false).await?;
+                self.press_if_exhausted().await?;
             }
             let mounts = self.map.get().sessions.len() as u32;
             let next = self.host().now() + PAUSE_PER_MOUNT * mounts;
             while self.host().now() < next {
                 self.tick().await;
+                self.press_if_exhausted().await?;
             }
         }
     }
 
+    async fn press_if_exhausted(&self) -> Result<(), Refusal> {
+        if !self.fitness.room.is_exhausted(self.shard) {
+            return Ok(());
+        }
+        self.ask_about(&self.suspects.pressed_through, self.group.applied(), true).await
+    }
+
+    /// Takes censuses of the queue behind `done`, until a mount does not answer.
+    async fn ask_about(
+        &self,
+        done: &Cell<(u64, Ino)>,
+        through: u64,
+        is_pressed: bool,
+    ) -> Result<(), Refusal> {
+        while let batch = self.records().orphans(done.get(), through, CENSUS_BATCH)
+            && let Some(&last) = batch.last()
+            && !self.map.get().awaits_repair()
+            && self.take_census(batch.iter().map(|(_, ino)| *ino), is_pressed).await?
+        {
+            done.set(last);
+        }
+        Ok(())
+    }
+
     /// Discards those of the orphans that no mount has open. Gives false if one did not answer.
-    async fn take_census(&self, orphans: impl Iterator<Item = Ino>) -> Result<bool, Refusal> {
-        let (sessions, born_from) = self.possible_users();
+    async fn take_census(&self, orphans: impl Iterator<Item = Ino>, is_pressed: bool) -> Result<bool, Refusal> {
+        let (sessions, absent) = self.possible_users();
+        let (born_from, named) = self.beyond_asking(absent, is_pressed);
         let is_suspect = |inode: Inode| {
             let writer = self.records().writer(&inode);
             writer.inspect(|it| self.note_holder(inode.attr.ino, it.session.node));
-            inode.attr.kind == Kind::File && !inode.attr.is_unnamed_clone() && writer.is_none()
+            (inode.attr.kind == Kind::File || is_pressed) && !inode.attr.is_unnamed_clone() && writer.is_none()
         };
         let inos: Vec<_> = orphans
             .filter(|ino| {
-                ino.index() >= born_from && self.records().inode(*ino).is_some_and(is_suspect)
+                ino.index() >= born_from && !named.contains(ino) && self.records().inode(*ino).is_some_and(is_suspect)
             })
             .collect();
         if inos.is_empty() {
@@ -182,21 +209,29 @@ impl Leader {
         Ok(true)
     }
 
-    /// The sessions to ask, and the index before which inodes may be open on a mount that cannot be
-    /// asked: read-only handles outlive an expiry.
-    fn possible_users(&self) -> (BTreeSet<SessionId>, u64) {
+    /// What these absent mounts may have open: whatever was born before an index, and what they have said.
+    fn beyond_asking(&self, absent: Vec<NodeId>, is_pressed: bool) -> (u64, Set<Ino>) {
+        let (absentees, is_full) = (self.suspects.absentees.borrow(), !self.fitness.room.may_grow(self.shard));
+        let has_left = |node| self.map.get().sessions.get(&node).is_some_and(|it| it.has_left);
+        let is_believed = |node| is_pressed || is_full && (has_left(node) || absentees.has_said_all(node));
+        let fences = absent.iter().filter(|it| !is_believed(**it)).map(|it| self.records().fenced_at(*it));
+        (fences.max().unwrap_or(0), absentees.named_by(|node| absent.contains(&node)))
+    }
+
+    /// The sessions to ask, and the mounts that cannot be asked: read-only handles outlive an expiry.
+    fn possible_users(&self) -> (BTreeSet<SessionId>, Vec<NodeId>) {
         let (map, records) = (self.map.get(), self.records());
         let mut sessions: BTreeSet<_> = self.tokens.borrow().sessions().collect();
         sessions.retain(|session| !records.is_fenced(*session));
-        let mut born_from = 0;
+        let mut absent = Vec::new();
         for (&node, info) in &map.sessions {
             let session = SessionId { node, incarnation: info.incarnation };
             if !records.is_fenced(session) {
                 sessions.insert(session);
             } else if map.nodes.get(&node).is_some_and(|n| n.standing != Standing::Removed) {
-                born_from = born_from.max(records.fenced_at(node));
+                absent.push(node);
             }
         }
-        (sessions, born_from)
+        (sessions, absent)
     }
 }

@@ -63,6 +63,9 @@ impl Leader {
     /// so the outcome can be applied at any time, by any leader.
     async fn vote(self: Rc<Self>, proposal: Propose) -> Result<Ballot, Refusal> {
         let Propose { txn, session, ref steps, .. } = proposal;
+        if steps.iter().any(|step| matches!(step, Step::Unlink { .. })) {
+            self.make_room_for_unlink().await;
+        }
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
         let busy_at = self.host().now() + BUSY_AFTER;
         loop {

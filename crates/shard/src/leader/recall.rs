@@ -215,6 +215,7 @@ impl Leader {
             tracing::debug!(shard = %self.shard, %session, "revoking the tokens of a silent mount");
             let revoke = Revoke { session, nonce: self.host().random() };
             self.know_expiry(self.map.council().call(&revoke).await).await;
+            self.remember_open_files(|it| it == session);
             self.tokens.borrow_mut().void(session, serial);
             self.recalls.voided.notify();
             self.recalls.progress.notify();

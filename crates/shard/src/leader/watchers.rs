@@ -114,6 +114,16 @@ impl Leader {
             })
     }
 
+    /// These sessions' watches are about to end, but their read-only handles will not.
+    pub(super) fn remember_open_files(&self, is_meant: impl Fn(SessionId) -> bool) {
+        let mut absentees = self.suspects.absentees.borrow_mut();
+        for (&(ino, session), watch) in self.watchers.watches.borrow().iter() {
+            if watch.may_be_open && is_meant(session) {
+                absentees.note_in_use(session.node, &[ino]);
+            }
+        }
+    }
+
     pub(super) fn note_birth(&self, ino: Ino) {
         if self.phase.get() != Phase::Serving {
             self.watchers.newborn.borrow_mut().insert(ino);
@@ -357,6 +367,7 @@ impl Leader {
             let open = Set::from_iter(open);
             for ino in batch.iter().filter(|ino| !open.contains(*ino)) {
                 self.watchers.remove((*ino, session), serial);
+                self.suspects.absentees.borrow_mut().note_closed(session.node, *ino);
             }
         }
         Some(())

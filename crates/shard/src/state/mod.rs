@@ -132,6 +132,8 @@ pub enum Command {
     Recount { dir: Ino, recount: projects::Recount, through: u64 },
     /// Does that for a directory of another shard.
     Transfer(projects::Transfer),
+    /// Tells later leaders what to keep for an absent mount. It is used from level 8.
+    NoteAbsence { node: NodeId, absence: Option<reclaim::Absence> },
 }
 
 #[cfg(test)]
@@ -213,6 +215,7 @@ impl Machine for ShardMachine {
                 projects::recount(&mut draft, dir, recount, through)
             }
             Command::Transfer(transfer) => projects::transfer(&mut draft, transfer),
+            Command::NoteAbsence { node, absence } => draft.records.set_absence(node, absence),
             Command::Prune => snapshots::prune(draft.records, index),
         }
         draft.commit()

@@ -3,7 +3,8 @@
 //! Both queues are ordered by log index. The leader alone knows how long ago an index was, so no
 //! clock is stored, and a new leader starts every wait afresh.
 
-use baton_wire::{ChunkId, Errno, Ino, TrioId};
+use baton_wire::{ChunkId, Errno, Ino, NodeId, TrioId};
+use serde::{Deserialize, Serialize};
 
 use super::{
     draft::Draft,
@@ -23,7 +24,28 @@ pub struct Garbage {
     pub trio: TrioId,
 }
 
+/// What a mount had in use when it fell silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Absence {
+    /// When it is taken for dead, in seconds of the wall clock.
+    pub until: i64,
+    pub inos: Vec<Ino>,
+}
+
 impl Records<'_> {
+    pub fn absences(self) -> impl Iterator<Item = (NodeId, Absence)> {
+        let all = self.under(Space::Absence.key(), usize::MAX).into_iter();
+        all.map(|(key, absence)| (NodeId(key.number(0) as _), absence))
+    }
+
+    pub fn set_absence(self, node: NodeId, absence: Option<Absence>) {
+        let key = Space::Absence.key().and(node.0.into());
+        match absence {
+            Some(absence) => self.put(key, &absence),
+            None => self.delete(key),
+        }
+    }
+
     /// The first `limit` orphans behind `after` that have waited since the index `through`, or
     /// longer. Each comes with the index at which it began to.
     pub fn orphans(self, after: (u64, Ino), through: u64, limit: usize) -> Vec<(u64, Ino)> {

@@ -89,6 +89,8 @@ pub enum Space {
     BacklogByLock = 41,
     /// Inode, session, family, owner, ticket: there is such a waiter.
     BacklogByOwner = 42,
+    /// Node: what its mount had in use when it fell silent.
+    Absence = 50,
 }
 
 const NUMBERS_MAX: usize = 5;

@@ -58,6 +58,30 @@ fn no_unlink_is_refused_as_a_full_cluster_is_emptied() {
 }
 
 #[test]
+fn a_full_cluster_can_be_emptied_on_any_seed() {
+    for seed in baton_testkit::seeds("emptying") {
+        play_once(seed, async |s| empty_and_save(s, fill_with_small_files(s).await).await);
+    }
+}
+
+#[test]
+fn a_dead_mount_does_not_keep_a_full_cluster_from_being_emptied() {
+    play_once(1, async |s| {
+        let ino = s.quiet_file("scene", big(1)).await;
+        let handle = s.c.open(ino, false).await.unwrap();
+        s.world.sleep(30 * SECOND).await;
+        let listings = fill_with_small_files(s).await;
+        s.world.isolate(&[NodeId(A.0 + 2)]);
+        s.world.sleep(20 * SECOND).await;
+        s.a.remove(ROOT, &name("scene"), false).await.unwrap();
+        s.within(5 * MINUTE, empty_and_save(s, listings)).await;
+        s.world.heal();
+        s.world.sleep(15 * SECOND).await;
+        assert_eq!(s.c.read(handle, 0, 3).await, Ok(vec![1; 3]));
+    });
+}
+
+#[test]
 fn longer_names_do_not_stop_a_full_cluster() {
     play_once(0, async |s| {
         let listings = fill_with_small_files(s).await;

@@ -53,22 +53,52 @@ fn a_mount_that_has_left_keeps_no_orphan() {
 
 #[test]
 fn an_open_file_outlasts_an_absence_during_which_it_is_unlinked() {
-    unlink_during_an_absence(3 * MINUTE);
+    unlink_during_an_absence(3 * MINUTE, false);
 }
 
-/// An open bug: no keep-alive has named the file yet.
+/// No keep-alive has named the file yet.
 #[test]
 fn a_file_that_was_opened_just_before_an_absence_outlasts_it() {
-    unlink_during_an_absence(SECOND);
+    unlink_during_an_absence(SECOND, false);
 }
 
-fn unlink_during_an_absence(open_for: std::time::Duration) {
+#[test]
+fn an_open_file_outlasts_an_absence_during_which_its_shard_changes_its_leader() {
+    unlink_during_an_absence(3 * MINUTE, true);
+}
+
+/// An open bug: its mount had no time to name the file.
+#[test]
+fn a_file_that_was_opened_as_an_absence_began_outlasts_it() {
+    unlink_during_an_absence(MILLI, false);
+}
+
+#[test]
+fn a_dead_mount_keeps_no_room_for_a_file_that_it_had_closed() {
+    play_once(0, async |s| {
+        let ino = s.quiet_file("scene", big(1)).await;
+        let handle = s.a.open(ino, false).await.unwrap();
+        s.world.sleep(3 * MINUTE).await;
+        s.a.close(handle).await.unwrap();
+        s.world.sleep(15 * SECOND).await;
+        s.world.kill(A);
+        s.b.remove(ROOT, &name("scene"), false).await.unwrap();
+        s.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        assert_eq!(s.b.get(ino).await, Err(baton_wire::Errno::STALE));
+    });
+}
+
+fn unlink_during_an_absence(open_for: std::time::Duration, kills_leader: bool) {
     play_once(0, async |s| {
         let ino = s.quiet_file("scene", big(1)).await;
         let handle = s.a.open(ino, false).await.unwrap();
         s.world.sleep(open_for).await;
         s.world.isolate(&[A]);
         s.b.remove(ROOT, &name("scene"), false).await.unwrap();
+        if kills_leader {
+            s.world.sleep(MINUTE).await;
+            s.world.kill(s.leader_of(ino).await);
+        }
         s.world.sleep(ORPHAN_GRACE + MINUTE).await;
         s.world.heal();
         s.world.sleep(15 * SECOND).await;

@@ -18,6 +18,7 @@ use crate::{
         locks::{Locks, Waiter},
         past::{Keeping, Version},
         projects::{Recount, Tops},
+        reclaim::Absence,
         records::{Born, Xattrs},
         sessions::{Expiries, Fence, Floors},
     },
@@ -48,6 +49,7 @@ fn golden_shard_entries_and_records() {
         Recount,
         (Amount, u64),
         Waiter,
+        Absence,
     ]);
 }
 
