@@ -36,6 +36,9 @@ const SECOND_CHANCE: Duration = Duration::from_secs(3);
 /// But the chances do not add up, or leaders that each last for less would never expire anyone.
 const SILENCE_MAX: Duration = LEASE.saturating_add(SECOND_CHANCE);
 
+/// Beyond so many in one window, a version is dated by a later one.
+const COMMITS_MAX: usize = 32;
+
 /// Sessions, and how long each has been silent.
 pub type Overdue = Vec<(SessionId, Duration)>;
 
@@ -69,17 +72,40 @@ struct Window {
     closes: Time,
 }
 
+/// When this seat had applied the latest versions of the map.
+///
+/// Any leader answers a renewal with all that was committed when it arrived. So a window that was opened
+/// without one of these versions closes within [`TRUST`] of that time, whoever opened it.
+#[derive(Default)]
+pub struct Commits(VecDeque<(u64, Time)>);
+
+impl Commits {
+    pub fn note(&mut self, version: u64, now: Time) {
+        while self.0.get(1).is_some_and(|(_, at)| *at + TRUST <= now) {
+            self.0.pop_front();
+        }
+        self.0.truncate(COMMITS_MAX - 1);
+        self.0.push_back((version, now));
+    }
+
+    fn worst_windows(&self, now: Time) -> VecDeque<Window> {
+        let versions = [0].into_iter().chain(self.0.iter().map(|it| it.0));
+        let outdated = self.0.iter().map(|it| it.1).chain([now]);
+        versions.zip(outdated).map(|(version, at)| Window { version, closes: at + TRUST }).collect()
+    }
+}
+
 impl Leases {
-    /// Assumes the worst of earlier leaders: that they have just renewed everyone, with an
-    /// ancient map. That includes a replaced session, until its expiry has settled.
-    pub fn new(map: &ClusterMap, now: Time) -> Self {
+    /// Assumes the worst of earlier leaders: that they have just renewed everyone, with as old a
+    /// map as they could. That includes a replaced session, until its expiry has settled.
+    pub fn new(map: &ClusterMap, commits: &Commits, now: Time) -> Self {
         let mut sessions = BTreeMap::new();
         for (&node, info) in &map.sessions {
             let live = (info.incarnation > info.expired_through).then_some(info.incarnation);
             let ended = (info.expiry > map.expiry_settled).then_some(info.expired_through);
             let earlier = ended.filter(|&latest| latest > 1).map(|_| EARLIER);
             for incarnation in live.into_iter().chain(ended).chain(earlier) {
-                let windows = VecDeque::from([Window { version: 0, closes: now + TRUST }]);
+                let windows = commits.worst_windows(now);
                 sessions
                     .insert(SessionId { node, incarnation }, Lease { windows, ..Lease::default() });
             }

@@ -144,6 +144,21 @@ pub struct Revoke {
 }
 call!(104, Council, Revoke => Led<u64>);
 
+/// From level 8, the first half of a [`Revoke`]. The reply is the version of the map that has the notice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginRevoke(pub Revoke);
+call!(170, Council, BeginRevoke => Led<u64>);
+
+/// The second half. A new leader can answer it without another notice, and so without a new wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitRevoke {
+    pub revoke: Revoke,
+    pub notice: u64,
+    /// The asker's when it began.
+    pub life: crate::Life,
+}
+call!(171, Council, AwaitRevoke => Led<u64>);
+
 /// Whether this node's mount is certain to be out of touch, and not merely slow.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IsOutOfTouch(pub NodeId);

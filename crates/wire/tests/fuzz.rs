@@ -25,6 +25,7 @@ fn fuzz_messages() {
             recovery::Repaired, recovery::HasStayedMounted);
         calls!(bytes => shard::ListNamed, council::RenewWithWindow, council::IsOutOfTouch);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
+            council::BeginRevoke, council::AwaitRevoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
             council::Relay, council::Leave, council::ResignCouncil, council::FindStraggler);
         values!(bytes => council::Nudge, council::Forfeit, council::DiskFailed, council::StoreLoad,

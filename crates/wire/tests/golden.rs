@@ -39,6 +39,8 @@ fn golden_public_messages() {
         council::Announce,
         council::FindStraggler,
         council::Revoke,
+        council::BeginRevoke,
+        council::AwaitRevoke,
         council::IsOutOfTouch,
         council::ReportSeats,
         council::ReportComplete,

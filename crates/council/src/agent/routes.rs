@@ -66,6 +66,8 @@ impl Agent {
         routes.add(&[Role::Shard], Leader::announce);
         routes.add(&[Role::Shard], Leader::find_straggler);
         routes.add(&[Role::Shard], Leader::revoke);
+        routes.add(&[Role::Shard], Leader::begin_revoke);
+        routes.add(&[Role::Shard], Leader::await_revoke);
         routes.add(&[Role::Shard], Leader::is_out_of_touch);
         routes.add(&[Role::Shard], Leader::report_seats);
         routes.add(&[Role::Store], Leader::report_complete);

@@ -1,6 +1,6 @@
 //! Runs the node's council replica for as long as it has a seat.
 
-use std::{rc::Rc, time::Duration};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_consensus::{Group, Groups};
 use baton_host::{Either, race};
@@ -8,7 +8,7 @@ use baton_wire::{Life, ReplicaId};
 use futures::future::join;
 
 use super::{Agent, Forever, Trust, disk::blank_identity};
-use crate::{
+use crate::{leases::Commits, 
     Error,
     founding::first_seats,
     leader::Leader,
@@ -153,7 +153,16 @@ impl Agent {
             }
         };
         self.introduce_seats(&council);
-        join(join(campaign, pass_on_news), self.lead_when_elected(&group, &council, charter)).await;
+        let commits = RefCell::new(Commits::default());
+        let date_commits = async {
+            loop {
+                let version = council.state().map().version;
+                commits.borrow_mut().note(version, self.host().now());
+                council.until(|state| state.map().version != version).await;
+            }
+        };
+        let lead = self.lead_when_elected(&group, &council, charter, &commits);
+        join(join(campaign, pass_on_news), join(date_commits, lead)).await;
     }
 
     /// The log may name seats that the identity does not, and they are needed for an election.
@@ -177,6 +186,7 @@ impl Agent {
         group: &Group<Council>,
         council: &Rc<Council>,
         charter: Option<Rc<Charter>>,
+        commits: &RefCell<Commits>,
     ) {
         loop {
             group.changed().until(|| group.leading().is_some()).await;
@@ -188,6 +198,7 @@ impl Agent {
                 council.clone(),
                 self.life(),
                 term,
+                &commits.borrow(),
             ));
             if self.heard.get().is_some_and(|(_, sent)| self.host().now() - sent < OVERDUE_AGE_MAX)
             {

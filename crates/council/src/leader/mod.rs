@@ -36,7 +36,7 @@ use sessions::Revocations;
 use status::Progress;
 
 use crate::{
-    leases::{Leases, Overdue},
+    leases::{Commits, Leases, Overdue},
     roster::{Absences, Roster},
     state::{Command, Council, State, Step},
 };
@@ -90,8 +90,9 @@ impl Leader {
         council: Rc<Council>,
         life: Life,
         term: u64,
+        commits: &Commits,
     ) -> Self {
-        let leases = RefCell::new(Leases::new(council.state().map(), rpc.host().now()));
+        let leases = RefCell::new(Leases::new(council.state().map(), commits, rpc.host().now()));
         let usage = Cell::new(Roster::default().usage(council.state().map()));
         let (roster, revocations, progress, gathering, settled, awaited, settling, calm_for) =
             Default::default();

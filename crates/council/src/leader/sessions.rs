@@ -7,7 +7,7 @@ use baton_host::{Map, Set, Time};
 use baton_wire::{
     Level, NodeId, SessionId,
     council::{
-        Announce, FindStraggler, IsOutOfTouch, Join, Joined, Leave, Renew, RenewWithWindow,
+        Announce, AwaitRevoke, BeginRevoke, FindStraggler, IsOutOfTouch, Join, Joined, Leave, Renew, RenewWithWindow,
         Renewal, Revoke, Straggler,
     },
     map::Standing,
@@ -184,7 +184,23 @@ impl Leader {
     }
 
     pub async fn revoke(self: Rc<Self>, node: NodeId, revoke: Revoke) -> Answer<u64> {
-        let Revoke { session, nonce } = revoke;
+        let session = revoke.session;
+        let notice = self.clone().begin_revoke(node, BeginRevoke(revoke)).await?;
+        Ok(self.settle_for(session, notice).await)
+    }
+
+    pub async fn await_revoke(self: Rc<Self>, node: NodeId, ask: AwaitRevoke) -> Answer<u64> {
+        // A leader that was deposed before the notice knows nothing of its successor's renewals.
+        self.confirm().await?;
+        // A recovery may have lost the notice.
+        if ask.life != self.council.state().map().life {
+            return self.revoke(node, ask.revoke).await;
+        }
+        Ok(self.settle_for(ask.revoke.session, ask.notice).await)
+    }
+
+    pub async fn begin_revoke(self: Rc<Self>, node: NodeId, begin: BeginRevoke) -> Answer<u64> {
+        let Revoke { session, nonce } = begin.0;
         self.crash_loops.borrow_mut().note_missed_recall(session.node);
         let key = (node, nonce, session);
         let (shown, notice) = {
@@ -200,10 +216,15 @@ impl Leader {
         if let Some(request) = self.revocations.borrow_mut().requests.get_mut(&key) {
             request.notice = Some(notice);
         }
+        Ok(notice)
+    }
+
+    /// Gives the latest expiry number.
+    async fn settle_for(&self, session: SessionId, notice: u64) -> u64 {
         while !self.leases.borrow().has_settled_for(session, notice, self.host().now()) {
             self.host().sleep(REVOKE_POLL).await;
         }
-        Ok(self.council.state().map().expiry)
+        self.council.state().map().expiry
     }
 
     pub async fn is_out_of_touch(self: Rc<Self>, _: NodeId, ask: IsOutOfTouch) -> Answer<bool> {

@@ -14,7 +14,7 @@ fn at(millis: u64) -> Time {
 /// A leader that has been in office since before A and B joined.
 fn scene() -> (ClusterMap, Leases) {
     let mut map = ClusterMap::default();
-    let leases = Leases::new(&map, at(0));
+    let leases = Leases::new(&map, &Commits::default(), at(0));
     for session in [A, B] {
         map.apply(MapChange::Session(
             session.node,
@@ -74,7 +74,7 @@ fn a_successor_cannot_acknowledge_for_the_session_that_it_replaced() {
     let (mut map, mut leases) = scene();
     assert!(leases.renew(A, at(100), &map));
     let successor = replace_a(&mut map);
-    let mut new_leader = Leases::new(&map, at(100));
+    let mut new_leader = Leases::new(&map, &Commits::default(), at(100));
     for leases in [&mut leases, &mut new_leader] {
         assert!(leases.renew(successor, at(200), &map));
         leases.hear(successor, map.version);
@@ -128,5 +128,5 @@ fn no_renewal_is_granted_once_an_expiry_is_proposed() {
 #[test]
 fn a_new_leader_assumes_that_everyone_has_seen_its_map() {
     let (map, _) = scene();
-    assert_eq!(Leases::new(&map, at(0)).shown(A.node), map.version);
+    assert_eq!(Leases::new(&map, &Commits::default(), at(0)).shown(A.node), map.version);
 }

@@ -8,8 +8,8 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Signal, Time, race};
 use baton_wire::{
-    Call, Ino, SessionId,
-    council::Revoke,
+    Call, Ino, Level, SessionId,
+    council::{AwaitRevoke, BeginRevoke, Revoke},
     shard::Refusal,
     timing::SEIZE_AFTER,
     token::{Progress, Recall, RecallWrite, Stamp, Token, WriteToken},
@@ -214,7 +214,14 @@ impl Leader {
             let serial = self.tokens.borrow_mut().next_serial();
             tracing::debug!(shard = %self.shard, %session, "revoking the tokens of a silent mount");
             let revoke = Revoke { session, nonce: self.host().random() };
-            self.know_expiry(self.map.council().call(&revoke).await).await;
+            let (council, life) = (self.map.council(), self.map.get().life);
+            let expiry = if self.host().level().get() >= Level(8) {
+                let notice = council.call(&BeginRevoke(revoke.clone())).await;
+                council.call(&AwaitRevoke { revoke, notice, life }).await
+            } else {
+                council.call(&revoke).await
+            };
+            self.know_expiry(expiry).await;
             self.remember_open_files(|it| it == session);
             self.tokens.borrow_mut().void(session, serial);
             self.recalls.voided.notify();

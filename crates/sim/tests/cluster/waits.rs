@@ -78,3 +78,35 @@ fn a_mount_that_cannot_finish_a_recall_holds_a_change_up_no_longer_than_the_targ
     let wait = longest_wait(|s, node| s.mount(node).stall_recalls(), async |_, _| {});
     assert!(wait < TARGET, "{wait:?}");
 }
+
+/// The council's leader has nothing of this shard cached, and does not lead it.
+#[test]
+fn a_new_leader_of_the_council_goes_on_with_the_wait_for_a_revoked_mount() {
+    let waits = std::cell::RefCell::new(Vec::new());
+    for (seed, delay) in (1000..2400).step_by(100).enumerate() {
+        play_once(seed as u64, async |s| {
+            let dirs = [ROOT, s.far_directory().await];
+            for dir in dirs {
+                s.c.make(dir, &name("latest"), Kind::File, 0).await.unwrap();
+            }
+            s.world.sleep(8 * SECOND).await;
+            let council = s.status().await.council_leader;
+            let dir = dirs[usize::from(s.leader_of(ROOT).await == council)];
+            s.a.lookup(dir, &name("latest")).await.unwrap().unwrap();
+            isolate(s, A);
+            let removal = async {
+                let began = s.world.now();
+                s.b.remove(dir, &name("latest"), false).await.unwrap();
+                waits.borrow_mut().push(s.world.now() - began);
+                let cached = s.world.timeout(MILLI, s.a.lookup(dir, &name("latest"))).await;
+                assert_eq!(cached, None);
+            };
+            let strike = async {
+                s.world.sleep(delay * MILLI).await;
+                kill(s, council);
+            };
+            join(removal, strike).await;
+        });
+    }
+    assert!(waits.borrow().iter().all(|wait| *wait < 3 * SECOND), "{waits:?}");
+}
