@@ -88,3 +88,13 @@ A mount's answer no longer waits for its removals, which open nothing. That was 
 A higher limit was the other choice. It only moves the seed that fails. The one refusal left is between a recovery and its repair, when nothing may be reclaimed.
 
 **Tests.** `full_disks::no_unlink_is_refused_as_a_full_cluster_is_emptied`, which failed before, and `a_full_cluster_can_be_emptied_on_any_seed`.
+
+## A trim took the last room
+
+**Found by** that new test, on two seeds of six. A node's storage stopped for want of room, just as deleting had begun to free some. The simulator has no ballast, so a real node would first have spent that.
+
+**Cause.** A trim stores fillers in all free pages, and the file beneath discards those writes. But the branches above the fillers were written, one page for about 60 free ones, and never given back. That was over 250 KB on a disk of 48 MiB.
+
+**Fix.** The marker is now in the fillers' keys, so it shows their branches too (`consensus/src/store/trim.rs`). Holding those takes some tens of megabytes more in the largest trim.
+
+**Test.** In `baton-consensus`: `a_trim_needs_no_room`, which failed before.

@@ -11,8 +11,9 @@ use redb::{StorageBackend, TableDefinition};
 
 use super::{nodes::PAGE, state::StateFile};
 
-const FILLERS: TableDefinition<u64, &[u8]> = TableDefinition::new("fillers");
-/// A filler's page is a header, a key, the marker and then zeros. All but the zeros fit in this.
+/// A key has the marker too, which shows the branches above the fillers. Writing those would take room.
+const FILLERS: TableDefinition<(u128, u32), &[u8]> = TableDefinition::new("fillers");
+/// A filler's page is a header, a key and then zeros. All but the zeros fit in this.
 const HEAD: usize = 64;
 /// In a large file the fillers are large too, so that time and memory have a bound.
 const FILLERS_MAX: u64 = 1 << 20;
@@ -45,18 +46,21 @@ impl Contents {
 pub(super) struct Fillers {
     /// Random, and it never leaves the node, so no user's bytes can pass for a filler. redb may write
     /// committed pages at any time, and those must get through.
-    marker: Vec<u8>,
-    by_offset: BTreeMap<u64, ([u8; HEAD], usize)>,
+    marker: [u8; 16],
+    /// Each without its last zeros, and its length.
+    by_offset: BTreeMap<u64, (Box<[u8]>, usize)>,
 }
 
 impl Fillers {
     /// Says whether the write was a filler, which then needs no more doing.
     pub fn absorb(&mut self, offset: u64, data: &[u8]) -> bool {
-        let is_marked =
-            |head: &&[u8; HEAD]| head.windows(self.marker.len()).any(|it| it == self.marker);
-        let head = data.first_chunk().filter(is_marked);
+        let is_marked = data.windows(self.marker.len()).any(|it| it == self.marker);
+        let head = is_marked.then(|| {
+            let zeros = data.rchunks(HEAD).take_while(|it| *it == [0; HEAD]).count();
+            &data[..data.len() - zeros * HEAD]
+        });
         match head {
-            Some(head) => self.by_offset.insert(offset, (*head, data.len())),
+            Some(head) => self.by_offset.insert(offset, (head.into(), data.len())),
             None => self.by_offset.remove(&offset),
         };
         head.is_some()
@@ -78,15 +82,15 @@ impl Fillers {
 impl StateFile {
     /// The first `kept` bytes of free pages stay allocated. Nothing else may write meanwhile.
     pub fn trim(&self, marker: [u64; 2], cache_bytes: u64, kept: u64) -> Result<(), redb::Error> {
-        let marker = marker.map(u64::to_le_bytes).concat();
-        let filler = |page: u64| [marker.clone(), vec![0; page as usize - 2 * HEAD]].concat();
+        let marker = u128::from(marker[0]) << 64 | u128::from(marker[1]);
+        let filler = |page: u64| vec![0; page as usize - 2 * HEAD];
         let len = self.pages.len()?;
-        self.pages.divert(Fillers { marker: marker.clone(), by_offset: BTreeMap::new() });
+        self.pages.divert(Fillers { marker: marker.to_le_bytes(), by_offset: BTreeMap::new() });
         let transaction = self.database.begin_write()?;
         {
             let (mut table, mut keys) = (transaction.open_table(FILLERS)?, 0..);
             let mut store =
-                |filler: &[u8]| table.insert(keys.next().unwrap_or(0), filler).map(drop);
+                |filler: &[u8]| table.insert((marker, keys.next().unwrap_or(0)), filler).map(drop);
             let small = filler((len / FILLERS_MAX).next_power_of_two().max(PAGE));
             while self.pages.len()? == len {
                 store(&small)?;
@@ -141,6 +145,19 @@ mod tests {
     }
 
     #[test]
+    fn a_trim_needs_no_room() {
+        let (world, node) = (World::new(0), NodeId(0));
+        let disk = world.disk(node);
+        let state = StateFile::open(disk.open("state", true).unwrap(), CACHE).unwrap();
+        save(&state, 0..8 * KEYS, true);
+        let used = disk.space().map(|space| space.total - space.free).unwrap();
+        // redb may still owe a few pages of its own.
+        let capacity = used + 8 * PAGE;
+        world.set_disk_faults(node, baton_world::DiskFaults { capacity, ..Default::default() });
+        state.trim([0x0123_4567_89ab_cdef, 1], CACHE, 0).unwrap();
+    }
+
+    #[test]
     fn a_trim_frees_what_was_deleted_and_spares_old_readers_through_any_power_cut() {
         for operations in (0..40).chain([u64::MAX]) {
             let (world, node) = (World::new(operations), NodeId(0));
@@ -156,7 +173,9 @@ mod tests {
             save(&state, (0..KEYS).filter(|key| key % 8 == 1), false);
             let before = used();
             world.power_cut_after(node, operations);
-            if state.trim([7, operations], CACHE, 0).is_ok() && operations == u64::MAX {
+            if state.trim([0x0123_4567_89ab_cdef, operations], CACHE, 0).is_ok()
+                && operations == u64::MAX
+            {
                 assert!(used() < before / 2, "{} of {before} are still used", used());
                 assert_holds(&old_reader, (0..KEYS).filter(|key| key % 8 <= 1));
                 save(&state, KEYS..2 * KEYS, true);

@@ -8,10 +8,11 @@ use baton_wire::{Life, ReplicaId};
 use futures::future::join;
 
 use super::{Agent, Forever, Trust, disk::blank_identity};
-use crate::{leases::Commits, 
+use crate::{
     Error,
     founding::first_seats,
     leader::Leader,
+    leases::Commits,
     state::{Charter, Council},
 };
 

@@ -7,8 +7,8 @@ use baton_host::{Map, Set, Time};
 use baton_wire::{
     Level, NodeId, SessionId,
     council::{
-        Announce, AwaitRevoke, BeginRevoke, FindStraggler, IsOutOfTouch, Join, Joined, Leave, Renew, RenewWithWindow,
-        Renewal, Revoke, Straggler,
+        Announce, AwaitRevoke, BeginRevoke, FindStraggler, IsOutOfTouch, Join, Joined, Leave,
+        Renew, RenewWithWindow, Renewal, Revoke, Straggler,
     },
     map::Standing,
     room,

@@ -70,17 +70,25 @@ impl Absentees {
     }
 
     pub fn has_said_all(&self, node: NodeId) -> bool {
-        self.mounts.get(&node).is_some_and(|it| it.has_said_all && it.in_use.iter().all(|it| it.len() < NOTED_MAX))
+        self.mounts
+            .get(&node)
+            .is_some_and(|it| it.has_said_all && it.in_use.iter().all(|it| it.len() < NOTED_MAX))
     }
 
     pub fn named_by(&self, is_meant: impl Fn(NodeId) -> bool) -> Set<Ino> {
-        self.mounts.iter().filter(|(node, _)| is_meant(**node)).flat_map(|(_, it)| it.named()).collect()
+        self.mounts
+            .iter()
+            .filter(|(node, _)| is_meant(**node))
+            .flat_map(|(_, it)| it.named())
+            .collect()
     }
 
     /// Says whether the grace period alone could end too soon for something that a mount has named.
     pub fn review(&mut self, map: &ClusterMap, now: Time) -> bool {
         if now - *self.first_review.get_or_insert(now) > 2 * LEASE {
-            for (node, _) in map.sessions.iter().filter(|(_, it)| it.expired_through < it.incarnation) {
+            for (node, _) in
+                map.sessions.iter().filter(|(_, it)| it.expired_through < it.incarnation)
+            {
                 self.mounts.entry(*node).or_default().has_said_all = true;
             }
         }
@@ -89,7 +97,8 @@ impl Absentees {
             let Some(info) = map.sessions.get(node).filter(|_| is_listed) else { return false };
             if info.expired_through >= info.incarnation {
                 mount.period_began = now;
-                return !info.has_left && now < *mount.awaited_until.get_or_insert(now + ABSENCE_MAX);
+                return !info.has_left
+                    && now < *mount.awaited_until.get_or_insert(now + ABSENCE_MAX);
             }
             if now - mount.period_began >= PERIOD {
                 mount.in_use[1] = std::mem::take(&mut mount.in_use[0]);

@@ -9,11 +9,17 @@
 //!
 //! Between a recovery and its repair nothing is reclaimed, since an inode with no links may have a name.
 
-use std::{cell::{Cell, RefCell}, collections::BTreeSet, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_host::Set;
 use baton_wire::{
-    Ino, NodeId, SessionId, fs::Kind, map::Standing, shard::Refusal, timing::ORPHAN_GRACE, token::Census,
+    Ino, NodeId, SessionId, fs::Kind, map::Standing, shard::Refusal, timing::ORPHAN_GRACE,
+    token::Census,
 };
 use futures::future::join_all;
 
@@ -166,17 +172,25 @@ impl Leader {
     }
 
     /// Discards those of the orphans that no mount has open. Gives false if one did not answer.
-    async fn take_census(&self, orphans: impl Iterator<Item = Ino>, is_pressed: bool) -> Result<bool, Refusal> {
+    async fn take_census(
+        &self,
+        orphans: impl Iterator<Item = Ino>,
+        is_pressed: bool,
+    ) -> Result<bool, Refusal> {
         let (sessions, absent) = self.possible_users();
         let (born_from, named) = self.beyond_asking(absent, is_pressed);
         let is_suspect = |inode: Inode| {
             let writer = self.records().writer(&inode);
             writer.inspect(|it| self.note_holder(inode.attr.ino, it.session.node));
-            (inode.attr.kind == Kind::File || is_pressed) && !inode.attr.is_unnamed_clone() && writer.is_none()
+            (inode.attr.kind == Kind::File || is_pressed)
+                && !inode.attr.is_unnamed_clone()
+                && writer.is_none()
         };
         let inos: Vec<_> = orphans
             .filter(|ino| {
-                ino.index() >= born_from && !named.contains(ino) && self.records().inode(*ino).is_some_and(is_suspect)
+                ino.index() >= born_from
+                    && !named.contains(ino)
+                    && self.records().inode(*ino).is_some_and(is_suspect)
             })
             .collect();
         if inos.is_empty() {
@@ -211,10 +225,13 @@ impl Leader {
 
     /// What these absent mounts may have open: whatever was born before an index, and what they have said.
     fn beyond_asking(&self, absent: Vec<NodeId>, is_pressed: bool) -> (u64, Set<Ino>) {
-        let (absentees, is_full) = (self.suspects.absentees.borrow(), !self.fitness.room.may_grow(self.shard));
+        let (absentees, is_full) =
+            (self.suspects.absentees.borrow(), !self.fitness.room.may_grow(self.shard));
         let has_left = |node| self.map.get().sessions.get(&node).is_some_and(|it| it.has_left);
-        let is_believed = |node| is_pressed || is_full && (has_left(node) || absentees.has_said_all(node));
-        let fences = absent.iter().filter(|it| !is_believed(**it)).map(|it| self.records().fenced_at(*it));
+        let is_believed =
+            |node| is_pressed || is_full && (has_left(node) || absentees.has_said_all(node));
+        let fences =
+            absent.iter().filter(|it| !is_believed(**it)).map(|it| self.records().fenced_at(*it));
         (fences.max().unwrap_or(0), absentees.named_by(|node| absent.contains(&node)))
     }
 
