@@ -114,6 +114,28 @@ assert os.stat("mnt/0/tool").st_mode & 0o7777 == 0o777, "the bits have stayed"
     );
 }
 
+/// Whichever of the two calls comes second takes the bit away.
+#[test]
+fn a_race_with_chgrp_gives_no_user_a_program_with_another_groups_id() {
+    python(
+        r#"
+rules = (1, 7, -1), (2, 5, 7), (4, 5, -1), (16, 5, -1), (32, 5, -1)
+acl = struct.pack("I", 2) + b"".join(struct.pack("HHi", *rule) for rule in rules)
+for round in range(200):
+    here, there = (f"mnt/{node}/{round}" for node in (0, 1))
+    os.mknod(there); os.chown(there, USER, USER); os.chmod(there, 0o2644); os.stat(here)
+    start = time.time() + 0.02
+    def make_executable():
+        time.sleep(max(0, start - time.time()))
+        os.chmod(here, 0o2755) if round % 2 else os.setxattr(here, "system.posix_acl_access", acl)
+    child = as_user(make_executable)
+    time.sleep(max(0, start - time.time() + (round % 11 - 5) * 0.0002)); os.chown(there, -1, 50)
+    assert outcome(child) == 0
+    assert os.stat(there).st_mode & 0o7777 == 0o755, f"the bit has stayed in round {round}"
+"#,
+    );
+}
+
 #[test]
 fn set_id_bits_go_and_stay_as_on_a_local_file_system() {
     python(

@@ -8,6 +8,7 @@ use baton_fuse_sys::caller;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
+    premise::{self, Premise},
 };
 use bytes::Bytes;
 
@@ -217,14 +218,22 @@ impl Filesystem {
             _ => return Err(Errno::INVAL),
         };
         let change = async |owner| {
-            // Setting an access control list is a `chmod`, after which only members keep this bit.
-            if args.acl_flags & abi::flag::ACL_KILL_SGID != 0
-                && u32::from(self.client.stat(request.ino).await?.mode) & libc::S_ISGID != 0
-            {
-                let set = SetAttr { drop_set_group: true, owner, ..Default::default() };
-                self.client.set_attr(request.ino, set).await?;
+            let set =
+                || self.client.set_xattr_of(request.ino, owner, name.clone(), value.clone(), mode);
+            if name != premise::ACCESS_LIST || value.is_none() {
+                return set().await;
             }
-            self.client.set_xattr_of(request.ino, owner, name.clone(), value.clone(), mode).await
+            // Setting an access control list is a `chmod`, after which only members keep this bit.
+            let set_list = async |attr: &Attr, is_outsider: bool| {
+                let is_outsider = is_outsider || args.acl_flags & abi::flag::ACL_KILL_SGID != 0;
+                if !is_outsider || u32::from(attr.mode) & libc::S_ISGID == 0 {
+                    return set().await;
+                }
+                let drop_bit = SetAttr { drop_set_group: true, owner, ..Default::default() };
+                let attr = self.client.set_attr(request.ino, drop_bit).await?;
+                self.client.provided(vec![Premise::of(&attr)], set()).await
+            };
+            Box::pin(self.by_group(request, set_list)).await
         };
         match self.takes_owner(request, &name).await? {
             true => self.as_owner(request, caller::Capability::ActAsOwner, change).await?,

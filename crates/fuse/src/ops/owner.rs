@@ -10,7 +10,8 @@ use baton_fuse_sys::caller::{self, Capability, is_in_group};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, SetAttr, SetTime},
-    timing::PUSH_LIMIT,
+    premise::{self, Premise},
+    timing::{PATIENCE, PUSH_LIMIT},
 };
 
 use super::{Filesystem, Result, attrs::ACLS, rights::Act};
@@ -38,17 +39,33 @@ impl Filesystem {
         }
     }
 
+    /// `change` is told whether the caller must lose the inode's set-group-id bit. The kernel's group may be as old
+    /// as its owner, so it is run again if the group or the mode changes first.
+    pub(super) async fn by_group<T>(
+        &self,
+        request: &Request,
+        change: impl AsyncFn(&Attr, bool) -> Result<T>,
+    ) -> Result<T> {
+        let (ino, caller, give_up) = (request.ino, request.caller, self.host().now() + PATIENCE);
+        while self.host().now() < give_up {
+            let attr = self.client.stat(ino).await?;
+            let is_outsider = caller.uid != 0
+                && caller.gid != attr.gid
+                && is_in_group(request, attr.gid) == Some(false)
+                && !caller::is_capable(request, Capability::KeepSetId, &attr);
+            match self.client.provided(vec![Premise::of(&attr)], change(&attr, is_outsider)).await {
+                Err(premise::OUTDATED) => {}
+                outcome => return outcome,
+            }
+        }
+        tracing::warn!(%ino, "EIO: the group or the mode changed during every attempt");
+        Err(Errno::IO)
+    }
+
     /// Makes a change that leaves the size alone, if the caller may.
     pub(super) async fn set_attr_for(&self, request: &Request, mut set: SetAttr) -> Result<Attr> {
         let (ino, caller) = (request.ino, request.caller);
         let is_capable = |it, attr: &Attr| caller::is_capable(request, it, attr);
-        // The kernel's group may be as old as its owner.
-        if caller.uid != 0 && set.mode.is_some_and(|mode| u32::from(mode) & libc::S_ISGID != 0) {
-            let attr = self.client.stat(ino).await?;
-            set.drop_set_group = caller.gid != attr.gid
-                && is_in_group(request, attr.gid) == Some(false)
-                && !is_capable(Capability::KeepSetId, &attr);
-        }
         // The kernel lets an owner keep the group that it knows, member or not.
         if let Some(group) = set.gid.filter(|group| caller.uid != 0 && *group != caller.gid)
             && is_in_group(request, group) == Some(false)
@@ -92,7 +109,17 @@ impl Filesystem {
             }
             _ => Capability::ActAsOwner,
         };
-        let change = async |owner| self.client.set_attr(ino, SetAttr { owner, ..set }).await;
+        let change = async |owner| {
+            let set = SetAttr { owner, ..set };
+            if set.mode.is_none_or(|mode| u32::from(mode) & libc::S_ISGID == 0) {
+                return self.client.set_attr(ino, set).await;
+            }
+            let chmod = async |_: &Attr, is_outsider: bool| {
+                let drop_set_group = set.drop_set_group || is_outsider;
+                self.client.set_attr(ino, SetAttr { drop_set_group, ..set }).await
+            };
+            Box::pin(self.by_group(request, chmod)).await
+        };
         self.as_owner(request, capability, change).await
     }
 
