@@ -168,6 +168,12 @@ impl Filesystem {
             Kind::Dir => return Err(Errno::ISDIR),
             _ => return Err(Errno::STALE),
         }
+        if found.uid != request.caller.uid
+            && let level @ 1.. = protected_regular()
+            && is_protected(level, &self.client.stat(request.ino).await?, &found)
+        {
+            return Err(Errno::ACCES);
+        }
         let wanted = rights_to_open(flags);
         if !plainly_allowed(&found, request, wanted) {
             match self.may_open(request, &found, wanted).await {
@@ -223,6 +229,18 @@ impl Filesystem {
     }
 }
 
+/// The setting `fs.protected_regular`. If it cannot be read, it is taken for that of most distributions.
+fn protected_regular() -> u8 {
+    let setting = std::fs::read_to_string("/proc/sys/fs/protected_regular");
+    setting.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(1)
+}
+
+/// Whether that setting keeps all but the file's owner from opening it with `O_CREAT`, root included.
+fn is_protected(level: u8, dir: &Attr, file: &Attr) -> bool {
+    let writers = if level >= 2 { 0o022 } else { 0o002 };
+    u32::from(dir.mode) & libc::S_ISVTX != 0 && dir.uid != file.uid && dir.mode & writers != 0
+}
+
 fn rights_to_open(flags: OpenFlags) -> u16 {
     let writes = flags.writes() || flags.has(libc::O_TRUNC);
     u16::from(flags.reads()) * READ + u16::from(writes) * WRITE
@@ -239,4 +257,23 @@ fn plainly_allowed(attr: &Attr, request: &Request, wanted: u16) -> bool {
     };
     // Root may have given its capabilities up.
     by_mode || request.caller.uid == 0 && caller::is_capable(request, Capability::IgnoreModes, attr)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_fuse_coherence::Door;
+
+    use super::*;
+
+    #[test]
+    fn only_a_strangers_file_in_a_shared_sticky_directory_is_protected() {
+        let owned = |uid, mode| Attr { uid, mode, ..Door::attr() };
+        let judge = |level, owner| {
+            [0o1777, 0o1770, 0o1755, 0o777]
+                .map(|mode| is_protected(level, &owned(0, mode), &owned(owner, 0o666)))
+        };
+        assert_eq!(judge(1, 5), [true, false, false, false]);
+        assert_eq!(judge(2, 5), [true, true, false, false]);
+        assert_eq!(judge(2, 0), [false; 4]);
+    }
 }
