@@ -29,5 +29,5 @@ simulated tests said so.
 for each place, so that a flood of one kind cannot hide the cause of an `EIO`.
 
 **Still open.** A workstation that opens all its connections and stalls them can hold 16 MiB of input and 64 MiB of output on
-each. A role now keeps two connections from a mount or an onlooker, where it kept eight (`one_peer_cannot_keep_many_connections_open`). By that arithmetic it is about a gigabyte; it has not been measured.
+each. A role now keeps two connections from a mount or an onlooker, where it kept eight (`one_peer_cannot_keep_many_connections_open`, which fails with eight). By that arithmetic it is about a gigabyte; it has not been measured.
 One budget for all of a peer's connections would let a dead one starve its successor.

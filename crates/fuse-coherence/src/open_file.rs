@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 const FOR_EXEC: i32 = 0x20;
 /// Where the opener is in the ledger's word. A thread's id has at most 22 bits.
 const OPENER_SHIFT: u32 = 34;
+const FENCED: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct OpenFlags {
@@ -63,6 +64,9 @@ pub struct OpenFile {
     pub has_written: bool,
     /// A lock has been asked for through it.
     pub has_locked: bool,
+    /// It is known to have failed for good. Only the ledger needs this, since a handover has it from the client.
+    #[serde(skip)]
+    pub is_fenced: bool,
     /// The thread that opened it.
     pub opener: u32,
     /// The thread that wrote through it last, unless that was an `io_uring`'s worker.
@@ -85,6 +89,7 @@ impl OpenFile {
             | u64::from(self.flags.flags as u32) << 2
             | u64::from(self.has_locked) << 1
             | u64::from(self.direct)
+            | if self.is_fenced { FENCED } else { 0 }
     }
 
     pub fn from_word(word: u64) -> Self {
@@ -94,7 +99,8 @@ impl OpenFile {
             direct: word & 1 != 0,
             has_written: false,
             has_locked: word & 2 != 0,
-            opener: (word >> OPENER_SHIFT) as u32,
+            is_fenced: word & FENCED != 0,
+            opener: ((word & !FENCED) >> OPENER_SHIFT) as u32,
             plain_writer: None,
         }
     }

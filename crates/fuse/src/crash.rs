@@ -72,7 +72,8 @@ pub fn salvage(
             let has_lost_lock = was_locked && file.has_locked;
             let fails_writers =
                 [Stake::Writes, Stake::Fence].iter().any(|it| stakes.contains(&(ino, *it)));
-            let has_failed = was_locked || access.write && (has_lost_locks || fails_writers);
+            let has_failed =
+                file.is_fenced || was_locked || access.write && (has_lost_locks || fails_writers);
             handles.push(OpenHandle {
                 handle: Handle(handle),
                 ino,

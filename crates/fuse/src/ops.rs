@@ -215,6 +215,7 @@ impl Filesystem {
         self.review_debts();
         self.barriers.review();
         self.files.replace(from.files);
+        self.mark_fenced_handles();
         self.note_inherited_openers();
         self.listings.replace(from.listings);
         self.lock_ranges.replace(from.lock_ranges);
@@ -247,6 +248,7 @@ impl Filesystem {
                 filesystem.turns.retain(|thread| filesystem.refusals.may_be_last_try(thread));
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
+                filesystem.mark_fenced_handles();
                 caches.review_stakes(&filesystem.client);
                 filesystem.barriers.review();
                 filesystem.look_for_report().await;

@@ -437,6 +437,22 @@ fn a_program_that_only_has_the_locked_file_open_goes_on() {
     assert!(!old.can("rm $tree/list"));
 }
 
+#[test]
+fn a_descriptor_that_has_failed_with_anothers_lock_does_not_recover_in_a_crash() {
+    let farm = farm_with_list();
+    farm.run(SURVIVE_CRASHES);
+    farm.run("echo held >mnt/1/lock");
+    let (old, mut reader) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    let read = "python3 -c 'import os; os.pread(8, 1, 0)'";
+    assert!(reader.can(&format!("exec 8<$tree/lock && {read}")));
+    end_lease(&farm);
+    drop(old);
+    assert!(!reader.can(&format!("sleep 6; {read}")));
+    farm.end(0, "KILL");
+    farm.run(SURVIVE_CRASHES);
+    assert!(!reader.can(read));
+}
+
 /// Container runtimes bind a mount point to itself, to change how it propagates.
 #[test]
 fn a_mount_that_is_bound_to_itself_is_not_taken_for_a_dead_one() {

@@ -152,6 +152,19 @@ impl Filesystem {
         self.client.fenced_handles(ino).iter().any(reads)
     }
 
+    /// Tells the ledger, so that a crash revives none after the lost lock's own handle has been closed.
+    pub(super) fn mark_fenced_handles(&self) {
+        for (handle, file) in self.files.borrow_mut().iter_mut() {
+            if !file.is_fenced
+                && let Some(ino) = self.client.ino_of(Handle(*handle))
+                && self.client.fenced_handles(ino).contains(&Handle(*handle))
+            {
+                file.is_fenced = true;
+                self.caches.enter_handle(*handle, ino, *file, true);
+            }
+        }
+    }
+
     pub(super) fn check_unfenced(&self, ino: Ino, handle: u64) -> Result {
         let handle = Handle(handle);
         if self.client.fenced_handles(ino).contains(&handle) {

@@ -133,6 +133,7 @@ impl Filesystem {
             direct,
             has_written: false,
             has_locked: false,
+            is_fenced: false,
             opener: request.pid,
             plain_writer: None,
         };
