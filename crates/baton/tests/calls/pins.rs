@@ -90,6 +90,13 @@ fn read_across_a_purge(
     assert_eq!(fs::read(path(2, "target")).unwrap()[..WORD], [1; WORD]);
 }
 
+/// An open bug: the read has pinned the page that has gone.
+#[test]
+fn a_read_into_a_mapping_need_not_be_made_again_after_a_purge() {
+    let read = |file: &File, buffer: &mut [u8]| file.read_at(buffer, 0).map_err(io::Error::other);
+    read_across_a_purge(&Cluster::up(), read);
+}
+
 #[test]
 fn a_rings_read_into_a_mapping_outlasts_a_purge() {
     let ring = std::sync::OnceLock::new();

@@ -5,10 +5,12 @@ use std::{
     io::{Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
     path::Path,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst},
     thread,
     time::Duration,
 };
+
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 
 use crate::{
     Mapping, Progress,
@@ -98,13 +100,21 @@ fn a_shrinking_file_is_never_padded() {
     });
 }
 
-#[test]
-fn a_reader_that_is_in_the_middle_of_a_page_sees_no_zeros_from_its_own_nodes_truncation() {
+fn truncate_under_a_reader(is_stored_into: bool) {
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, pattern(0, 4096)).unwrap();
     let (reader, (page, release)) = (File::open(&here).unwrap(), trap());
     assert_eq!(checked_length(&reader), 4096);
+    let cutter = OpenOptions::new().read(is_stored_into).write(true).open(&here).unwrap();
+    // SAFETY: the mapping is new, and stays for good.
+    let first_byte = is_stored_into.then(|| unsafe {
+        let both = ProtFlags::READ | ProtFlags::WRITE;
+        let flags = MapFlags::SHARED | MapFlags::POPULATE;
+        AtomicU8::from_ptr(
+            mmap(std::ptr::null_mut(), 4096, both, flags, &cutter, 0).unwrap().cast(),
+        )
+    });
     thread::scope(|scope| {
         let _release = release;
         stuck_in(scope, "handle_userfault", || {
@@ -113,8 +123,20 @@ fn a_reader_that_is_in_the_middle_of_a_page_sees_no_zeros_from_its_own_nodes_tru
             let len = reader.read_at(buffer, 0).unwrap();
             assert!(buffer[..len] == pattern(0, len as u64));
         });
-        writer(&here).set_len(100).unwrap();
+        first_byte.inspect(|it| it.store(pattern(0, 1)[0], SeqCst));
+        cutter.set_len(100).unwrap();
     });
+}
+
+#[test]
+fn a_reader_that_is_in_the_middle_of_a_page_sees_no_zeros_from_its_own_nodes_truncation() {
+    truncate_under_a_reader(false);
+}
+
+/// An open bug: the kernel writes no page back during a truncation, so a dirty one cannot be dropped.
+#[test]
+fn a_reader_that_is_in_the_middle_of_a_dirty_page_sees_no_zeros_from_a_truncation() {
+    truncate_under_a_reader(true);
 }
 
 fn version(number: u64) -> Vec<u8> {

@@ -260,3 +260,9 @@ fn a_store_into_a_file_that_was_lengthened_ahead_of_a_starved_knock_is_saved() {
 fn a_truncation_by_name_that_holds_a_knock_back_succeeds_and_loses_no_store() {
     lengthen_ahead_of_a_starved_knock(|_, path, size| truncate(path, size).unwrap());
 }
+
+/// An open bug: only a reply lets the knock go on.
+#[test]
+fn an_ftruncate_that_holds_a_knock_back_need_not_be_made_again() {
+    lengthen_ahead_of_a_starved_knock(|file, _, size| rustix::fs::ftruncate(file, size).unwrap());
+}

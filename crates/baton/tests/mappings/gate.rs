@@ -336,7 +336,7 @@ fn an_append_to_the_last_of_many_files_waits_through_a_lapse_and_is_not_refused(
 }
 
 /// The supervisor is killed during a lapse, so nothing keeps an append from the old end.
-fn check_append_with_no_holder(change: impl FnOnce(&File), expected: &[u8]) {
+fn check_append_with_no_holder(change: fn(&File), append: fn(&File, &[u8]), expected: &[u8]) {
     let scene = Scene::new();
     let mut log = File::options().append(true).open(&scene.here).unwrap();
     let (rival, supervisor) = (writer(&scene.there), supervisor(&scene.cluster));
@@ -347,19 +347,34 @@ fn check_append_with_no_holder(change: impl FnOnce(&File), expected: &[u8]) {
     within(PATIENT, || (threads() == 1).then_some(()));
     change(&rival);
     rival.sync_data().unwrap();
-    begin_before(|| append_past_a_refusal(&log, b"est"), || drop(paused));
+    begin_before(|| append(&log, b"est"), || drop(paused));
     assert_eq!(log.stream_position().unwrap(), expected.len() as u64);
     assert_eq!(fs::read(&scene.here).unwrap(), expected);
 }
 
 #[test]
 fn an_append_whose_holder_was_killed_is_right_or_refused() {
-    check_append_with_no_holder(|rival| rival.write_all_at(b"new", 3).unwrap(), b"oldnewest");
+    check_append_with_no_holder(
+        |rival| rival.write_all_at(b"new", 3).unwrap(),
+        append_past_a_refusal,
+        b"oldnewest",
+    );
+}
+
+/// An open bug: it has taken its offset, and no reply corrects the position.
+#[test]
+fn an_append_whose_holder_was_killed_is_not_refused() {
+    let append = |mut log: &File, bytes: &[u8]| log.write_all(bytes).unwrap();
+    check_append_with_no_holder(
+        |rival| rival.write_all_at(b"new", 3).unwrap(),
+        append,
+        b"oldnewest",
+    );
 }
 
 #[test]
 fn an_append_whose_holder_was_killed_is_right_or_refused_after_a_truncation() {
-    check_append_with_no_holder(|rival| rival.set_len(1).unwrap(), b"oest");
+    check_append_with_no_holder(|rival| rival.set_len(1).unwrap(), append_past_a_refusal, b"oest");
 }
 
 /// The crash fails the holder's call, which the daemon had read, and the append behind it goes ahead.
