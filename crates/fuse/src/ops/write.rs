@@ -264,6 +264,12 @@ impl Filesystem {
         if frozen.is_some() && (must_rise || erases) {
             hold = Some(Rc::new(self.client.hold(ino).await?));
         }
+        if let Some(frozen) = frozen.filter(|_| erases) {
+            let size = self.client.stat(ino).await?.size.max(end);
+            if size < frozen {
+                return Err(Errno::NOTSUP);
+            }
+        }
         if erases {
             self.client.punch(handle, args.offset, end).await?;
         }
