@@ -52,6 +52,7 @@ If a token or a lease is lost in that instant, or those 15 s pass, the reads in 
 | Option that lost | Why |
 |---|---|
 | Let the truncation go ahead, and keep the pages in the knock's way unfilled. Built in "Keep stores out of the way of a thread that clears a file's old end" | The knock comes to wait for the locked page, so the read must fail. We guessed that the fault's second try would queue behind the knock. But it reads in its own thread, and takes the lock again first. The test died in 3 runs of 4, and lost nothing once it tried failed faults again |
+| The same, with real-time priority for the knock. Built in "Try letting a truncation pass a knock that has real-time priority" | `cuts::an_ftruncate_that_holds_a_knock_back_*` then passed. With the test's hog above that priority, as when a host takes a virtual processor, the test died in 2 runs of 3. A priority is no proof, and a dead program is worse than `EINTR` |
 | Keep the truncation's caller in the kernel until the knock has passed | After the reply it sends no request, and waits only for pages that the knock needs too |
 | Lower the size by a `SETATTR` of our own, which has the file's lock | A writer has that lock while it waits for the read that needs the lower size. Not built |
 

@@ -25,7 +25,7 @@ waits for the window once. A lock costs a `stat` unless the file's token comes w
 
 **A node that is out of touch** cannot be refreshed, and dropping its pages leaves its size. Its readers now wait at [a gate](a-gate-instead-of-false-sizes.md). Three calls take the kernel's size
 and pass no gate in time, and stay open: `FIONREAD` counts to the old end (`lapses::that_count_is_not_old_*`), a load beyond that raises `SIGBUS` (`gate::a_load_beyond_the_old_end_during_a_lapse_waits`), and
-`copy_file_range` from there gives `EPERM`.
+`copy_file_range` from there gives `EPERM`. Waiting for that node's lease [was tried](bug-k3-waiting-for-a-readers-lease.md).
 
 **The design that the gate replaced** follows, up to "Found in review", as it was written then. Its tests have been renamed. As the window ends, the supervisor raises the kernel's size of each file that is open for
 reading to beyond 2^62 (`fuse/src/supervisor/sizes.rs`). `sendfile` must then send a read, which waits. At first the daemon did this, and only for files with no writer, which left out a daemon that is

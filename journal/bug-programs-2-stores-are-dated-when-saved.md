@@ -10,11 +10,11 @@
 
 **Cost.** A round trip if no token covers the file, and one more if another node owns its pages. The call then waits for a dead owner's lease.
 
-**The first form is open.** None of these was built:
+**The first form is open.** The first of these was built, in the commit "Try saving a mapping's stores at each stat", and removed:
 
 | Option | Drawback |
 |---|---|
-| Write the pages back at each `stat` | A store that nobody looks at is still dated late, which is the case of `make`. |
+| Write the pages back at each `stat` | The test below passed. But an output that nobody had looked at was still newer than a source that was edited after its last store, which is the case of `make`. And `ls -l` would save a whole mapping. |
 | Date a store by when its page was last read or written back | A source that is edited through an old mapping would look older than its output. |
 | Have eBPF note when each page becomes dirty, and date the write-back by that | Other nodes read the old bytes until the write-back. What they build meanwhile would look up to date for good. |
 | Write each page back as soon as it becomes dirty | A program that keeps storing would stream its whole mapping to three disks, again and again. |

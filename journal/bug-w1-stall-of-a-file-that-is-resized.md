@@ -68,3 +68,7 @@ We tried holding the token for any file that is open for reading, not only once 
 (medians of 200, three alternating runs, tmpfs, a loaded machine). That leaves a file which is first opened while the truncation's caller is waking, so we did not keep it.
 
 **It was kept for [K15](bug-k15-stores-beyond-the-kernels-size.md#threads-that-clear-late),** where such an `open` now waits for the caller. So that test must now pass.
+
+**Having the `fallocate` give way was tried,** in the commit "Try refusing to zero a range while the kernel's size is too high". It gave `EOPNOTSUPP` before its commit. In 4 s of the test's workload no read failed, of 200,000,
+but 601 of 968 calls of `fallocate` did. The refusal must come before we know whether a read will be in the way, so it also fails a program that merely has the file open for reading and writing.
+The manual promises that call, and the kernel does not repeat it. So it was removed.

@@ -29,6 +29,10 @@ An append also waits once for the window of an appender that has stalled, as a `
 **What is left.** Calls that overlap in time have both taken their offsets before we hear of either. With three nodes flat out, 763 to 790 of 1,500 positions were distinct, against 540 to 560 before.
 A thread of ours could keep the file's lock on every node but one, and pass the turn on when a program waits behind it. That was not built. Plain writes that lengthen the file and an exclusive create in a busy directory are not covered either.
 
+**Mending the position afterwards was tried,** in the commit "Try mending an append's position through a copy of its descriptor". Before the reply, a real-time thread took a copy of the descriptor, and queued for its position's lock with a seek by the difference.
+With two nodes flat out, 326 to 343 of 400 positions were distinct, in three runs. By reading, that lock is a mutex, which the writer's next call takes ahead of a waiter that has yet to wake.
+The seek then lands after whatever the program has done, and could move a `read` to the wrong bytes. So it was removed, and cannot replace the [`ESTALE` after a lapse](bug-x12-position-after-a-lapse.md) either.
+
 **Tests.** `calls`: `appends::the_position_after_an_append_is_the_end_of_its_record` failed before. `nodes_that_take_turns_at_a_log_get_true_positions_with_no_sync` is new.
 `appends_that_overlap_in_time_leave_different_positions` is expected to fail.
 

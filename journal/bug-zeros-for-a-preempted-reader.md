@@ -106,7 +106,11 @@ If it needs a token or a claim from a node that waits for the rise, the wait las
 
 ## What is left
 
-No wrong bytes are known. But from Linux 6.18 or so `fuse_direct_io` drops a write's pages just before the raise, whatever the size, and stable kernels have that patch. A patch of 2026 moves the drop behind the raise.
+A truncation on the reader's own node clears the last page in place if that is dirty, as on a local file system (Zeros+a). The kernel writes no page back during that call, so we cannot drop it.
+The commit "Try sending a truncation back while its last page is dirty" gave `EINTR`, and purged. The reader then got no zeros. But with the file also open for reading, 20 of 20 programs that stored into a mapping and then trimmed the file got that error, with no race at all.
+So it was removed. The test is `pages::a_reader_that_is_in_the_middle_of_a_dirty_page_*`, in `coherence`, and is expected to fail.
+
+From Linux 6.18 or so `fuse_direct_io` drops a write's pages just before the raise, whatever the size, and stable kernels have that patch. A patch of 2026 moves the drop behind the raise.
 In between, a `sendfile` or a fault that an overshooting writer waits for must give way, and so may get `EIO` or `SIGBUS`. That is from the patches: no such kernel was run.
 On any kernel the same goes for a writer that is starved while its node loses the write token. A gate that held `sendfile` for one file would let faults be padded again.
 

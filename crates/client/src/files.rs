@@ -432,8 +432,6 @@ impl Client {
         if access.write {
             self.note_appender(ino);
         }
-        // A token says nothing of whether the file is open.
-        self.ask(ino.shard(), Query::Watch { inos: vec![ino] }).await?;
         let query = Query::Open { ino, len, appends: self.is_appender(ino) };
         let mut attr = self.attr_by(ino, query.clone()).await?;
         // An open that overtook this one has vouched that the kernel will show nothing older.

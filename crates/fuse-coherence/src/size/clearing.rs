@@ -25,8 +25,7 @@ impl Caches {
     pub async fn may_grow(self: &Rc<Self>, ino: Ino, end: u64) {
         // Only with the claim does a knock wait for no other node.
         let patience = if self.needs_twins(ino) { PATIENCE } else { STEP_LIMIT };
-        let is_barred = self.with_inode(ino, |it| it.barred_from()).flatten().is_some();
-        if is_barred || self.outwait_clearing(ino, end, patience).await {
+        if self.outwait_clearing(ino, end, patience).await {
             return;
         }
         tracing::warn!(%ino, "a file grows while the kernel is still clearing its old end");
@@ -39,16 +38,7 @@ impl Caches {
     /// Call it before a truncation to `size` is made. False if a knock seems to be waiting for the last page's
     /// write-back, which the kernel holds back until that call is answered.
     pub async fn may_truncate(&self, ino: Ino, size: u64) -> bool {
-        if self.needs_twins(ino) && !self.outwait_clearing(ino, size, STEP_LIMIT).await {
-            for thread in self.clearing_knockers(ino) {
-                baton_fuse_sys::aside::set_policy(thread as _, libc::SCHED_FIFO, 2);
-            }
-            self.with_inode(ino, |inode| {
-                inode.bar_pages_from_knocks();
-                inode.outgrow_knocks(size);
-            });
-        }
-        true
+        !self.needs_twins(ino) || self.outwait_clearing(ino, size, STEP_LIMIT).await
     }
 
     /// Waits until no knock is to clear bytes below `end`. False if one has slept this long with no cause

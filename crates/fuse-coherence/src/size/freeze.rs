@@ -166,12 +166,6 @@ impl Freeze<'_> {
         self.0.outwait_readers(self.1, size).await;
     }
 
-    pub async fn drop_last_page(&self, size: u64) -> bool {
-        self.0.with_inode(self.1, |inode| inode.may_reach_past(size)) != Some(true)
-            || size.is_multiple_of(rustix::param::page_size() as u64)
-            || self.0.purge_around_reads(self.1, size..size + 1, LAST_PAGE_PATIENCE).await
-    }
-
     /// Raises the kernel's size ahead of a truncation's reply, for which the kernel would drop every page.
     /// Only the last page has to go, in case something has been stored beyond the end.
     pub async fn lengthen(&self, from: u64) {

@@ -82,14 +82,6 @@ impl Filesystem {
             }
             _ => Need::Pages,
         };
-        if need == Need::Size
-            && errand.is_none()
-            && !caller::is_from_process(request, std::process::id())
-            && self.caches.with_inode(request.ino, |it| it.spares_pages()) == Some(true)
-            && !caller::checks_permission(request.pid)
-        {
-            Box::pin(self.fetch_stores(request.ino)).await;
-        }
         // A reader's attributes must not date from before a writer that overshoots.
         let must_wait = || need == Need::Pages && self.caches.is_overshot(request.ino);
         loop {

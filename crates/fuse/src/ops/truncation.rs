@@ -32,15 +32,6 @@ impl Filesystem {
             let is_by_name = args.valid & abi::set::HANDLE == 0;
             return Err(if is_by_name { Errno::STALE } else { Errno::INTR });
         }
-        let is_read = self.caches.with_inode(ino, |it| it.readers > it.storers && it.storers > 0);
-        if is_read == Some(true) && !freeze.drop_last_page(args.size).await {
-            self.caches.start_purge(ino);
-            return Err(if args.valid & abi::set::HANDLE == 0 {
-                Errno::STALE
-            } else {
-                Errno::INTR
-            });
-        }
         let mut hold = None;
         if self.needs_hold(ino) {
             hold = Some(self.client.hold(ino).await?);

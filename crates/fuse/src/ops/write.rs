@@ -140,21 +140,6 @@ impl Filesystem {
             }
         }
         synced?;
-        if let Some(offset) = appended.filter(|it| *it != args.offset)
-            && let Some(call) = call::Call::of(self.host(), request.pid).await
-        {
-            let (thread, fd) = (request.pid, call.arguments()[0] as i32);
-            let by = rustix::fs::SeekFrom::Current(offset as i64 - args.offset as i64);
-            // It queues for the lock of the position, which the writer has.
-            drop(self.caches.borrowers.run(move |_| {
-                baton_fuse_sys::aside::set_policy(0, libc::SCHED_FIFO, 1);
-                let copy = baton_fuse_sys::processes::duplicate(thread, fd).ok();
-                let moved = copy.map(|it| rustix::fs::seek(it, by));
-                baton_fuse_sys::aside::set_policy(0, libc::SCHED_OTHER, 0);
-                moved
-            }));
-            self.host().sleep(std::time::Duration::from_millis(5)).await;
-        }
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.
         self.caches.answering_write(ino, args.offset..args.offset + len, request.pid, shield);
         self.answer(request, &written)
@@ -263,12 +248,6 @@ impl Filesystem {
         let mut hold = None;
         if frozen.is_some() && (must_rise || erases) {
             hold = Some(Rc::new(self.client.hold(ino).await?));
-        }
-        if let Some(frozen) = frozen.filter(|_| erases) {
-            let size = self.client.stat(ino).await?.size.max(end);
-            if size < frozen {
-                return Err(Errno::NOTSUP);
-            }
         }
         if erases {
             self.client.punch(handle, args.offset, end).await?;

@@ -135,9 +135,7 @@ impl Leader {
         let watches = self.watchers.watches.borrow();
         let mut others = watches.range(keys_of(ino)).filter(|((_, session), _)| *session != asker);
         !self.knows_watchers(ino)
-            || others.any(|((_, session), watch)| {
-                watch.may_be_open || self.is_behind(*session, watch, version)
-            })
+            || others.any(|((_, session), watch)| self.is_behind(*session, watch, version))
     }
 
     fn is_behind(&self, session: SessionId, watch: &Watch, version: u64) -> bool {
@@ -224,25 +222,6 @@ impl Leader {
             (version.min(self.content_version(ino)), self.watchers.refreshed.join(ino));
         // Whoever begins to watch after this has seen the version.
         let awaited = self.watchers_before(ino, asker, version);
-        let openers = Vec::from_iter(
-            self.watchers
-                .watches
-                .borrow()
-                .range(keys_of(ino))
-                .filter(|(key, it)| key.1 != asker && it.may_be_open)
-                .map(|(key, _)| key.1),
-        );
-        for session in openers {
-            let request = Refresh { session, files: vec![(ino, version)], attrs: Vec::new() };
-            while !self.map.get().has_expired(session)
-                && !matches!(
-                    self.routes.call(session.node, &request).await,
-                    Some(Refreshed::Done { .. })
-                )
-            {
-                self.host().sleep(RETRY).await;
-            }
-        }
         awaited.iter().for_each(|session| _ = self.urge(ino, *session, version));
         // Counting them all after each answer would take time in the square of their number.
         for session in awaited {
@@ -363,9 +342,7 @@ impl Leader {
             if is_live {
                 by_session.entry(*session).or_default().push(*ino);
             }
-            is_live
-                || watch.is_refreshing
-                || watch.may_be_open && !self.map.get().has_expired(*session)
+            is_live || watch.is_refreshing
         });
         for (session, inos) in by_session {
             self.spawn(self.clone().forget_closed(session, inos));
