@@ -34,10 +34,16 @@ A thread that has been awaited for 4 s [is named](bug-waits-were-invisible.md). 
 | Follow each word of a stack as if it were a `struct file` | That needs no tail's address, but a stale word can point at a device's registers. |
 | A deadline | Going on gives zeros, and failing lets any stranger fail a `close`. |
 
+## Starved threads
+
+Growth still waited without limit for a true reader of that file that got no CPU between two instructions (Zeros+b). So it did for a stranger that was starved in a read at the very moment of step 5.
+A thread that the census has awaited for half a second is now lent a processor, 300 µs at a time (`fuse-sys/src/nudge.rs`).
+
+The test is `bystanders::a_file_grows_beside_a_backup_that_was_starved_before_the_mounts_first_read`. It hung for its 20 s before, and now takes 2. A true reader gets the same loan, with no test of its own.
+
 ## What is left
 
-- Growth still waits without limit for a true reader of that file that gets no CPU between two instructions (Zeros+b).
-- A stranger that gets no CPU inside `filemap_get_pages` at the very moment of step 5 holds up the files that were then being read, until it has run. On a trial node with no eBPF that holds for every rise.
+- No loan helps a thread whose processor a real-time program keeps. A daemon that may not be real-time lends nothing.
 - By reading: a sleeper is cleared too soon if the `READ` that it waits for has not reached the kernel's queue, because the kernel has too many in flight or its sender is starved. That also takes a truncation.
 
 **Cost.** Nothing unless a census is taken. Then it is about 65 runs of a small program for each thread that is not idle, instead of four reads of `/proc`, and one more request. Each daemon takes one census after its first cached read.

@@ -155,6 +155,17 @@ impl Drop for Over<'_> {
 
 #[test]
 fn a_file_grows_beside_a_backup_that_gets_no_cpu_in_a_read_of_the_local_disk() {
+    // A mount starts to watch pages at its first read.
+    grow_beside_a_starved_backup("echo scene > mnt/1/scene; cat mnt/0/scene; sleep 2");
+}
+
+/// Nothing shows that it lacks the file's page, so it must get to the end of its call.
+#[test]
+fn a_file_grows_beside_a_backup_that_was_starved_before_the_mounts_first_read() {
+    grow_beside_a_starved_backup("");
+}
+
+fn grow_beside_a_starved_backup(prelude: &str) {
     const PIECE: usize = 1 << 20;
     const PIECES: usize = 512;
     let (mut cpu, mut others) = (CpuSet::new(), sched_getaffinity(None).unwrap());
@@ -165,8 +176,7 @@ fn a_file_grows_beside_a_backup_that_gets_no_cpu_in_a_read_of_the_local_disk() {
     }
     sched_setaffinity(None, &others).unwrap();
     let cluster = Cluster::up();
-    // A mount starts to watch pages at its first read.
-    cluster.sh("echo scene > mnt/1/scene; cat mnt/0/scene; sleep 2");
+    cluster.sh(prelude);
     let local = tempfile::tempfile_in(cluster.dir()).unwrap();
     local.set_len((PIECES * PIECE) as u64).unwrap();
     let (is_over, (tell, told)) = (AtomicBool::new(false), mpsc::channel());

@@ -13,6 +13,7 @@ use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 use baton_fuse_sys::{
     caller::{self, State},
     census::{self, Sight, Suspect},
+    nudge::nudge,
     processes::FileId,
     tails::{self, StackSearch, Tail, Tails},
 };
@@ -20,7 +21,7 @@ use baton_host::{Map, race};
 use baton_wire::{Errno, Ino, activity::Cause};
 use futures::future::join_all;
 
-use crate::{Caches, Tick};
+use crate::{Caches, Tick, ttl::in_flight::NUDGE_AFTER};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const DRAIN_PATIENCE: Duration = Duration::from_millis(50);
@@ -237,6 +238,7 @@ impl Caches {
         let has_failed = &Cell::new(false);
         let follow = async |mut suspect: Suspect| {
             let _waiting = self.waits.begin(Cause::Reader(suspect.thread), Some(ino));
+            let lend_from = self.host.now() + NUDGE_AFTER;
             while !has_failed.get() {
                 // If that read is answered during the look, its sleeper is awake with the tail.
                 let was_read_beyond = self.is_read_beyond(ino, sleepers);
@@ -245,6 +247,10 @@ impl Caches {
                     Sight::Asleep if sleepers == Sleepers::Refused => has_failed.set(true),
                     Sight::Asleep if !was_read_beyond && !self.is_read_beyond(ino, sleepers) => {
                         return;
+                    }
+                    Sight::Awake if self.host.now() > lend_from => {
+                        nudge(vec![suspect.thread]).await;
+                        self.host.sleep(LOOK_EVERY).await
                     }
                     Sight::Asleep | Sight::Awake | Sight::Unknown => {
                         self.host.sleep(LOOK_EVERY).await

@@ -35,7 +35,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Hundreds of times the processor time that the kernel needs to act on a reply.
 const ACTING_TAKES: Duration = Duration::from_millis(1);
 /// A thread that others have been waiting for this long is [lent a processor](nudge).
-const NUDGE_AFTER: Duration = Duration::from_millis(500);
+pub(crate) const NUDGE_AFTER: Duration = Duration::from_millis(500);
 
 /// What one reply gives lifetimes to.
 #[derive(Default)]
