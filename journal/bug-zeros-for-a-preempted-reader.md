@@ -104,11 +104,19 @@ In the trace they sent no read-ahead, and a fault whose own read has failed lock
 **A sleeper.** A reader can sleep with the padded page in hand, behind a `READ` of the next page that began before the truncation. The rise waits for it. If that `READ` would raise the size itself, it fails.
 If it needs a token or a claim from a node that waits for the rise, the wait lasts until that is seized or the `READ` gives up. This was found by reading, and has no test.
 
-## What is left
+## A dirty page under its own node's truncation (Zeros+a)
 
-A truncation on the reader's own node clears the last page in place if that is dirty, as on a local file system (Zeros+a). The kernel writes no page back during that call, so we cannot drop it.
-The commit "Try sending a truncation back while its last page is dirty" gave `EINTR`, and purged. The reader then got no zeros. But with the file also open for reading, 20 of 20 programs that stored into a mapping and then trimmed the file got that error, with no race at all.
-So it was removed. The test is `pages::a_reader_that_is_in_the_middle_of_a_dirty_page_*`, in `coherence`, and is expected to fail.
+The caller clears the rest of the last page in place, so we drop that page before the reply. A dirty one cannot go then, since the kernel writes nothing back during the call. By reading, we took that for the bug.
+
+The commit "Try sending a truncation back while its last page is dirty" gave `EINTR`, and purged. With the file also open for reading, 20 of 20 programs that stored into a mapping and then trimmed the file got that error. So it was removed.
+
+Our test then passed without it, too. The purge that we had given up on sleeps with the page's lock, and drops the page before the caller can have it. The real gap was the timer: after 20 ms we took a purge for stuck that had merely got no CPU.
+**It is now given up only once its thread sleeps** (`purge_around_reads`). That costs one read of `/proc` for such a truncation.
+The test is `cuts::a_truncation_puts_no_zeros_into_a_pipe_*`, in `mappings`, which failed before.
+
+By reading, the caller can still come first if the purge gets no CPU for 15 s, or sleeps short of the lock, as behind a store that has it.
+
+## What is left
 
 From Linux 6.18 or so `fuse_direct_io` drops a write's pages just before the raise, whatever the size, and stable kernels have that patch. A patch of 2026 moves the drop behind the raise.
 In between, a `sendfile` or a fault that an overshooting writer waits for must give way, and so may get `EIO` or `SIGBUS`. That is from the patches: no such kernel was run.

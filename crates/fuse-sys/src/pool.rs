@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::channel::oneshot;
 
-use crate::{device::Device, shortage, stack};
+use crate::{caller, device::Device, shortage, stack};
 
 /// Each call that is stuck takes a thread. Beyond this many, calls queue.
 const THREADS_MAX: usize = 64;
@@ -24,6 +24,10 @@ pub struct Watched {
 }
 
 impl Watched {
+    pub fn needs_processor(&self) -> bool {
+        self.thread.get().is_none_or(|it| caller::state(*it) == Some(caller::State::Runnable))
+    }
+
     /// Otherwise it needs only a processor, or an answer of ours.
     pub fn waits_for_lock(&self) -> bool {
         self.thread.get().map_or_else(|| self.threads.is_full(), |it| stack::waits_for_lock(*it))

@@ -133,7 +133,6 @@ fn a_reader_that_is_in_the_middle_of_a_page_sees_no_zeros_from_its_own_nodes_tru
     truncate_under_a_reader(false);
 }
 
-/// An open bug: the kernel writes no page back during a truncation, so a dirty one cannot be dropped.
 #[test]
 fn a_reader_that_is_in_the_middle_of_a_dirty_page_sees_no_zeros_from_a_truncation() {
     truncate_under_a_reader(true);

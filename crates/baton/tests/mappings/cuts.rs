@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{Read, Write},
     os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     path::{Path, PathBuf},
     sync::mpsc::{self, TryRecvError},
@@ -94,11 +94,11 @@ impl Stage {
         hog
     }
 
-    /// Moves the daemon's threads that give the kernel sizes to the stage's CPU.
-    fn pin_knockers(&self) {
+    /// Moves the daemon's threads of this name to the stage's CPU.
+    fn pin(&self, name: &[u8]) {
         let threads = fs::read_dir(format!("/proc/{}/task", self.cluster.pid(self.node))).unwrap();
         for thread in threads.flatten() {
-            if fs::read(thread.path().join("comm")).is_ok_and(|it| it.starts_with(b"fuse-door")) {
+            if fs::read(thread.path().join("comm")).is_ok_and(|it| it.starts_with(name)) {
                 let id = thread.file_name().to_str().unwrap().parse().unwrap();
                 let _it_may_have_ended = sched_setaffinity(Pid::from_raw(id), &self.cpu);
             }
@@ -204,7 +204,7 @@ fn lengthen_ahead_of_a_starved_knock(lengthen: fn(&File, &Path, u64)) {
         let (file, cutter) = (updater(&here), writer(&there));
         let mapping = Mapping::to_write(&file, 2 * PAGE);
         mapping.load(0);
-        stage.pin_knockers();
+        stage.pin(b"fuse-door");
         // Closing any other kind of descriptor would write the page back.
         let handle = File::options().read(true).custom_flags(libc::O_PATH).open(&here).unwrap();
         let await_knock = move || {
@@ -265,4 +265,26 @@ fn a_truncation_by_name_that_holds_a_knock_back_succeeds_and_loses_no_store() {
 #[test]
 fn an_ftruncate_that_holds_a_knock_back_need_not_be_made_again() {
     lengthen_ahead_of_a_starved_knock(|file, _, size| rustix::fs::ftruncate(file, size).unwrap());
+}
+
+/// The truncation's caller clears the page in place, unless our purge has got to it first.
+#[test]
+fn a_truncation_puts_no_zeros_into_a_pipe_while_the_daemons_purge_gets_no_cpu() {
+    let stage = Stage::new();
+    // The first round starts that thread.
+    for round in 0..3 {
+        let [here, ..] = stage.paths(round);
+        fs::write(&here, [1; PAGE]).unwrap();
+        let (source, file) = (File::open(&here).unwrap(), updater(&here));
+        let (mapping, (mut outlet, inlet)) =
+            (Mapping::to_write(&file, PAGE), std::io::pipe().unwrap());
+        mapping.store(0, RECORD);
+        assert_eq!(rustix::fs::sendfile(&inlet, &source, None, PAGE), Ok(PAGE));
+        stage.pin(b"fuse-bypass");
+        let (hog, mut sent) = (stage.hog(), [0; PAGE]);
+        file.set_len(100).unwrap();
+        drop(hog);
+        outlet.read_exact(&mut sent).unwrap();
+        assert!(!sent.contains(&0), "round {round}");
+    }
 }

@@ -60,7 +60,7 @@ impl Caches {
                 }
             };
             if !is_held() {
-                race(held, self.purge_stretches(ino, vec![(size, 1)])).await;
+                race(held, self.purge_stretches(ino, vec![(size, 1)]).1).await;
             }
             self.with_inode(ino, |inode| inode.falls.purged_for = Some(size));
         }

@@ -10,8 +10,13 @@
 
 use std::{cell::Cell, ops::Range, pin::pin, rc::Rc, time::Duration};
 
+use baton_fuse_sys::pool::Watched;
 use baton_host::{Either, race};
-use baton_wire::{Errno, Ino, fs::Attr, timing::WINDOW};
+use baton_wire::{
+    Errno, Ino,
+    fs::Attr,
+    timing::{PATIENCE, WINDOW},
+};
 
 use crate::{Caches, Inode, Tick};
 
@@ -155,7 +160,7 @@ impl Freeze<'_> {
 
     /// On waking, a truncation's caller clears the rest of the new last page in place, under the eyes of
     /// any reader that is copying from it. Once dropped, the page keeps its bytes for such a reader, and a
-    /// new read of it is held. A dirty one cannot be dropped.
+    /// new read of it is held. A dirty one goes only after the reply, but the purge has its lock until then.
     pub async fn purge_last_page(&self, size: u64) {
         let is_cleared =
             self.0.with_inode(self.1, |inode| inode.may_reach_past(size)) == Some(true);
@@ -250,7 +255,8 @@ impl Caches {
                 (from < to).then(|| (from, if to == u64::MAX { 0 } else { to - from }))
             };
             let stretches = gaps(outside.collect()).into_iter().filter_map(clip).collect();
-            let mut purge = pin!(self.purge_stretches(ino, stretches));
+            let (purger, purge) = self.purge_stretches(ino, stretches);
+            let mut purge = pin!(purge);
             while is(&|inode| inode.refreshes.held.iter().all(|(it, _)| spared.contains(it))) {
                 if self.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
                     return true;
@@ -259,7 +265,9 @@ impl Caches {
                 // may be waiting for a yield, and that for the truncation.
                 if is(&|inode| inode.storers == 0 || inode.write_backs > 0) {
                     busy_at = self.host.now();
-                } else if self.host.now() - busy_at > patience {
+                } else if let Some(overdue) = (self.host.now() - busy_at).checked_sub(patience)
+                    && (!purger.needs_processor() || overdue > PATIENCE)
+                {
                     return false;
                 }
             }
@@ -392,8 +400,8 @@ impl Caches {
         &self,
         ino: Ino,
         stretches: Vec<(u64, u64)>,
-    ) -> impl Future<Output = Option<()>> + 'static {
-        self.bypass_threads.run(move |device| {
+    ) -> (Watched, impl Future<Output = Option<()>> + 'static) {
+        self.bypass_threads.run_watched(move |device| {
             stretches.into_iter().for_each(|(offset, len)| device.drop_pages(ino, offset, len))
         })
     }
