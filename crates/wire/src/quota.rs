@@ -109,7 +109,7 @@ pub fn add_to<K: Ord>(sums: &mut BTreeMap<K, Amount>, key: K, amount: Amount) {
 pub struct Accounts {
     /// Without what the projects inside each one take.
     pub used: BTreeMap<ProjectId, Amount>,
-    /// The project that each one's top belongs to itself.
+    /// The project that each one's top belongs to itself, or did when that one ended.
     pub outer: BTreeMap<ProjectId, ProjectId>,
     /// Some inodes have yet to join the project of their directory.
     pub is_counting: bool,

@@ -72,9 +72,9 @@ impl Books {
         }
         if kept.index <= index {
             kept.index = index;
+            kept.accounts.outer.keys().for_each(|project| _ = self.sum.outer.remove(project));
             self.sum.merge(&accounts);
             self.sum.deduct(&std::mem::replace(&mut kept.accounts, accounts));
-            self.sum.outer.retain(|project, _| map.quotas.contains_key(project));
             self.sum.is_counting = self.reports.values().any(|it| it.accounts.is_counting);
         }
 

@@ -128,8 +128,9 @@ impl Leader {
 
     pub(super) fn own_report(&self) -> Result<ShareAccounts, Refusal> {
         let accounts = self.own_accounts();
-        let tops = self.records().tops().projects.into_values();
-        let gone = tops.filter(|it| !accounts.outer.contains_key(it)).collect();
+        let is_gone = |top| self.directory(top).is_none_or(|it| it.attr.nlink == 0);
+        let tops = self.records().tops().projects.into_iter();
+        let gone = tops.filter_map(|(top, project)| is_gone(top).then_some(project)).collect();
         // A damaged table shows no directory.
         self.check()?;
         let (mut answers, mut under_way) = <(Poll, UnderWay)>::default();
@@ -149,18 +150,20 @@ impl Leader {
 
     /// The quotas that cover a project, each with what counts against it.
     pub(super) fn quotas_over(&self, project: ProjectId) -> Vec<(Quota, Amount)> {
-        let (map, others, inner) =
-            (self.map.get(), self.quotas.others.borrow(), self.quotas.inner.borrow());
+        let (map, lineage) = (self.map.get(), self.quotas.others.borrow().lineage(project));
+        let with_total = |project| Some((*map.quotas.get(&project)?, self.total_of(project)));
+        lineage.into_iter().filter_map(with_total).collect()
+    }
+
+    /// What a project takes, with those inside it.
+    pub(super) fn total_of(&self, project: ProjectId) -> Amount {
+        let (others, inner) = (self.quotas.others.borrow(), self.quotas.inner.borrow());
         let add = |sum, project: &ProjectId| {
             let elsewhere = others.used.get(project).copied().unwrap_or_default();
             let held = self.quotas.held_orphans.borrow().used_by(*project);
             sum + elsewhere + held + self.records().used_by(*project)
         };
-        let with_total = |project| {
-            let parts = inner.get(&project).into_iter().flatten().chain([&project]);
-            Some((*map.quotas.get(&project)?, parts.fold(Amount::default(), add)))
-        };
-        others.lineage(project).into_iter().filter_map(with_total).collect()
+        inner.get(&project).into_iter().flatten().chain([&project]).fold(Amount::default(), add)
     }
 
     /// Whether some inode, on any shard, may have yet to join its directory's project.
@@ -223,12 +226,13 @@ impl Leader {
         Ok(Audited { found, recorded: self.records().counts(), next })
     }
 
+    fn directory(&self, ino: Ino) -> Option<Inode> {
+        self.records().inode(ino).filter(|it| it.attr.kind == Kind::Dir)
+    }
+
     fn own_accounts(&self) -> Accounts {
-        let records = self.records();
-        let outer = |(top, project)| {
-            let top = records.inode(top).filter(|it| it.attr.kind == Kind::Dir)?;
-            (top.attr.nlink > 0).then_some((project, top.project))
-        };
+        let (records, tops) = (self.records(), self.records().tops());
+        let outer = |(top, project)| Some((project, self.directory(top)?.project));
         let mut accounts = Accounts {
             used: records
                 .counts()
@@ -236,7 +240,7 @@ impl Leader {
                 .into_iter()
                 .map(|(project, it)| (project, it.0))
                 .collect(),
-            outer: records.tops().projects.into_iter().filter_map(outer).collect(),
+            outer: tops.projects.into_iter().filter_map(outer).chain(tops.heirs).collect(),
             is_counting: self.has_recounts() || self.unlogged_tops().is_some(),
         };
         let held = self.quotas.held_orphans.borrow();

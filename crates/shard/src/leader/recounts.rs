@@ -5,6 +5,7 @@ use std::rc::Rc;
 use baton_wire::{
     Ino, ProjectId,
     fs::{Entry, Name},
+    quota::{Amount, QUOTAS_MAX},
     shard::Refusal,
 };
 use futures::future::{join_all, try_join_all};
@@ -42,8 +43,26 @@ impl Leader {
         let (map, logged) = (self.map.get(), self.records().tops());
         let own = map.quotas.iter().filter(|(_, it)| it.top.shard() == self.shard);
         let projects = own.map(|(project, it)| (it.top, *project)).collect();
-        (map.version > logged.map_version && projects != logged.projects)
-            .then_some(Tops { map_version: map.version, projects })
+        (map.version > logged.map_version && projects != logged.projects).then(|| Tops {
+            map_version: map.version,
+            projects,
+            heirs: self.heirs_after(logged),
+        })
+    }
+
+    /// Keeps those under which something is counted, and the latest, whose orphans may yet be written to.
+    fn heirs_after(&self, Tops { projects, mut heirs, .. }: Tops) -> Vec<(ProjectId, ProjectId)> {
+        if !self.promises_room() {
+            return heirs;
+        }
+        let map = self.map.get();
+        let ended = projects.into_iter().filter(|(_, it)| !map.quotas.contains_key(it));
+        let ended = ended.filter_map(|(top, it)| Some((it, self.records().inode(top)?.project)));
+        heirs.extend(ended.filter(|(_, heir)| *heir != ProjectId::NONE));
+        let share = QUOTAS_MAX.div_ceil(map.shards.len().max(1));
+        let latest = heirs.split_off(heirs.len().saturating_sub(share));
+        heirs.retain(|(it, _)| !self.quotas.has_heard() || self.total_of(*it) != Amount::default());
+        [heirs, latest].concat()
     }
 
     pub(super) async fn finish_recounts(self: Rc<Self>) -> Result<(), Refusal> {

@@ -24,6 +24,9 @@ pub const RECOUNT_MAX: usize = 256;
 pub struct Tops {
     pub map_version: u64,
     pub projects: BTreeMap<Ino, ProjectId>,
+    /// For projects that have ended, the one that was around each. No recount finds their orphans.
+    #[serde(with = "Since::<8>")]
+    pub heirs: Vec<(ProjectId, ProjectId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
