@@ -5,7 +5,7 @@
 **Cause.** Orphans are in no logged count, so that `rm` makes room at once. A shard does not know which of them are open.
 
 **Fix.** The leader adds the orphans that it knows to be open to its reports (`shard/src/leader/held_orphans.rs`). It learns of them from a write, or from [the census](freeing-unlinked-files.md).
-Before it answers the poll that precedes a refusal, it asks their holders again. So a `close` makes room at once.
+Before a refusal, it asks their holders again. So a `close` makes room at once.
 
 `fallocate` was not judged at all, which an outside tester of snapshots (a model) noticed. It is now refused if the growth does not fit.
 
@@ -23,6 +23,6 @@ None of those was built.
 - Stores into a mapping of a sparse file still have no bound. FUSE tells of no write fault, and to refuse the write-back [loses data](bug-user-2-accepted-writes-are-refused-for-room.md). Nothing was tried.
 - A directory that is moved in is still counted only afterwards.
 
-**Cost.** While there are quotas, a read of the inode after each write. While a shard counts such a file, a question to its holder every 2 s and before each poll's answer, which a silent holder delays by 2 to 4 s. Nothing was timed.
+**Cost.** While there are quotas, a read of the inode after each write. While a shard counts such a file, a question to its holder every 2 s and before each refusal under its quota, which a silent holder delays by 2 to 4 s. Nothing was timed.
 
 **Tests.** The simulator's `held_orphans::*`, and `temporary_files_and_fallocate_*` in `quotas`. Each failed before.

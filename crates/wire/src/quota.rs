@@ -213,8 +213,18 @@ pub struct ShareAccounts {
     pub answers: Poll,
     #[serde(with = "Since::<8>")]
     pub under_way: UnderWay,
+    #[serde(with = "Since::<8>")]
+    pub orphans: Orphans,
 }
 call!(782, Council, ShareAccounts => Led<Shared>);
+
+/// The projects whose counts include unlinked files, which may have been closed by now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orphans {
+    pub projects: Vec<ProjectId>,
+    /// Their holders have been asked since this began.
+    pub checked_for: Poll,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shared {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_wire::{
     Life, ProjectId, ShardId,
     map::ClusterMap,
-    quota::{Accounts, Amount, Growth, Poll, ShareAccounts, Shared, Ticket, add_to},
+    quota::{Accounts, Amount, Growth, Orphans, Poll, ShareAccounts, Shared, Ticket, add_to},
 };
 
 pub struct Books {
@@ -27,6 +27,7 @@ pub struct Books {
 struct Report {
     index: u64,
     accounts: Accounts,
+    orphans: Orphans,
     answered: Poll,
 }
 
@@ -61,7 +62,7 @@ impl Books {
     }
 
     pub fn enter(&mut self, map: &ClusterMap, report: ShareAccounts) {
-        let ShareAccounts { shard, index, accounts, answers, under_way, .. } = report;
+        let ShareAccounts { shard, index, accounts, answers, under_way, orphans, .. } = report;
         if !map.shards.contains_key(&shard) {
             return;
         }
@@ -71,7 +72,7 @@ impl Books {
             self.unanswered.remove(&shard);
         }
         if kept.index <= index {
-            kept.index = index;
+            (kept.index, kept.orphans) = (index, orphans);
             kept.accounts.outer.keys().for_each(|project| _ = self.sum.outer.remove(project));
             self.sum.merge(&accounts);
             self.sum.deduct(&std::mem::replace(&mut kept.accounts, accounts));
@@ -194,8 +195,12 @@ impl Books {
         let has_any = |Accounts { used, outer, .. }: &Accounts| {
             inside.iter().any(|it| used.contains_key(it) || outer.contains_key(it))
         };
-        let late =
-            self.reports.iter().filter(|(_, it)| it.answered < poll && has_any(&it.accounts));
+        let may_be_closed = |Orphans { projects, checked_for }: &Orphans| {
+            *checked_for < poll && projects.iter().any(|it| inside.contains(it))
+        };
+        let late = self.reports.iter().filter(|(_, it)| {
+            it.answered < poll && has_any(&it.accounts) || may_be_closed(&it.orphans)
+        });
         late.map(|(shard, _)| *shard).collect()
     }
 

@@ -112,7 +112,7 @@ impl Leader {
     /// Waits until the counts have every change that has been answered. A transaction's answer does not
     /// wait for its participants.
     async fn answer_poll(&self) {
-        let poll = self.quotas.held_orphans.borrow().answerable(self.quotas.poll.get());
+        let poll = self.quotas.poll.get();
         // A new leader of the council knows nothing of the room that the last one gave.
         let holds_old_room = self.quotas.granted.borrow().values().any(|term| *term < poll.term);
         if poll <= self.quotas.answered.get() || holds_old_room || self.confirm().await.is_err() {
@@ -134,14 +134,16 @@ impl Leader {
         // A damaged table shows no directory.
         self.check()?;
         let (mut answers, mut under_way) = <(Poll, UnderWay)>::default();
+        let mut orphans = Default::default();
         if self.promises_room() {
             (answers, under_way) =
                 (self.quotas.answered.get(), self.quotas.under_way.borrow().clone());
             // That ends the reservations of earlier leaders.
             under_way.last.term = self.term;
+            orphans = self.quotas.held_orphans.borrow().summary();
         }
         let (shard, index) = (self.shard, self.group.applied());
-        Ok(ShareAccounts { shard, index, accounts, gone, answers, under_way })
+        Ok(ShareAccounts { shard, index, accounts, gone, answers, under_way, orphans })
     }
 
     pub(super) fn has_quotas(&self) -> bool {

@@ -9,14 +9,14 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use baton_host::{Set, race};
 use baton_wire::{
     Ino, NodeId, ProjectId,
-    quota::{Amount, Poll},
+    quota::{Amount, Orphans, Poll},
     shard::Refusal,
     token::StillOpen,
 };
 use futures::future::join_all;
 
 use super::Leader;
-use crate::state::{Command, inode::Inode};
+use crate::state::inode::Inode;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// A mount that takes longer is believed to hold its files still.
@@ -29,7 +29,6 @@ pub struct HeldOrphans {
     bytes: BTreeMap<ProjectId, u64>,
     /// The holders have been asked since this was heard of.
     checked_for: Poll,
-    is_checking: bool,
 }
 
 struct Held {
@@ -47,9 +46,8 @@ impl HeldOrphans {
         self.bytes.keys().copied()
     }
 
-    /// The latest poll, up to this one, for which the counts have no file that had been closed.
-    pub fn answerable(&self, poll: Poll) -> Poll {
-        if self.files.is_empty() && !self.is_checking { poll } else { poll.min(self.checked_for) }
+    pub fn summary(&self) -> Orphans {
+        Orphans { projects: self.projects().collect(), checked_for: self.checked_for }
     }
 
     fn take(&mut self, ino: Ino) -> Option<Held> {
@@ -101,39 +99,31 @@ impl Leader {
             let is_polled = || quotas.poll.get() > orphans.borrow().checked_for;
             race(quotas.recharged.until(is_polled), self.host().sleep(ASK_EVERY)).await;
             let poll = quotas.poll.get();
-            orphans.borrow_mut().is_checking = true;
-            if self.release_closed_orphans().await {
-                // The council orders reports by their index, so an older one must not have the same.
-                self.propose(Command::Discard { inos: Vec::new() }).await?;
-            }
+            self.release_closed_orphans().await;
             orphans.borrow_mut().checked_for = poll;
-            orphans.borrow_mut().is_checking = false;
             quotas.report_soon();
         }
     }
 
-    /// False if there were none.
-    async fn release_closed_orphans(&self) -> bool {
+    async fn release_closed_orphans(&self) {
         let (orphans, mut by_holder) = (&self.quotas.held_orphans, BTreeMap::<_, Vec<_>>::new());
         for (ino, held) in &orphans.borrow().files {
             held.holders.iter().for_each(|it| by_holder.entry(*it).or_default().push(*ino));
         }
         let release = async |holder: NodeId, inos: &[Ino]| {
             let open = Set::from_iter(self.still_open(holder, inos).await);
-            let (mut orphans, mut has_released) = (orphans.borrow_mut(), false);
+            let mut orphans = orphans.borrow_mut();
             for &ino in inos.iter().filter(|ino| !open.contains(*ino)) {
                 if let Some(mut held) = orphans.take(ino) {
                     held.holders.retain(|it| *it != holder);
                     orphans.put(ino, held);
-                    has_released = true;
                 }
             }
-            has_released
         };
         let batches = by_holder
             .iter()
             .flat_map(|(holder, inos)| inos.chunks(ASKED_MAX).map(|inos| release(*holder, inos)));
-        join_all(batches).await.contains(&true)
+        join_all(batches).await;
     }
 
     async fn still_open(&self, node: NodeId, inos: &[Ino]) -> Vec<Ino> {

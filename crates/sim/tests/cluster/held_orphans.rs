@@ -53,3 +53,55 @@ fn files_that_are_deleted_while_open_count_under_any_leader_until_their_node_die
         save("new").await.unwrap();
     });
 }
+
+#[test]
+fn an_open_file_stays_under_the_outer_quota_when_the_inner_ones_end() {
+    for removes_directories in [true, false] {
+        play(async |stage| {
+            let top = room_for_three(stage).await;
+            let shot = stage.mkdir_elsewhere(top, "shot").await;
+            let job = stage.mkdir_elsewhere(shot, "job").await;
+            for dir in [shot, job] {
+                stage.limit(dir, Some(2 * BIG), None).await;
+            }
+            let (ino, handle) = stage.a.create(job, &name("log"), 0).await.unwrap();
+            stage.a.remove(job, &name("log"), false).await.unwrap();
+            for (parent, label, dir) in [(shot, "job", job), (top, "shot", shot)] {
+                match removes_directories {
+                    true => stage.b.remove(parent, &name(label), true).await.unwrap(),
+                    false => stage.accountant().remove(dir).await.unwrap(),
+                }
+            }
+            stage.world.sleep(3 * SECOND).await;
+            let victims = [stage.leader_of(job).await, stage.status().await.council_leader];
+            victims.into_iter().for_each(|it| stage.world.kill(it));
+            stage.world.sleep(20 * SECOND).await;
+            for (at, expected) in (0..).zip([Ok(()), Ok(()), Ok(()), Err(Errno::DQUOT)]) {
+                assert_eq!(stage.a.write(ino, handle, at * BIG, big(1)).await.map(drop), expected);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_silent_holder_does_not_hold_up_another_quota() {
+    play(async |stage| {
+        let (top, other) = (room_for_three(stage).await, stage.mkdir(ROOT, "other").await);
+        stage.limit(other, Some(BIG + 1), None).await;
+        for label in ["first", "second"] {
+            stage.b.put(top, &name(label), 0, big(1)).await.unwrap();
+        }
+        let (ino, handle) = stage.a.create(top, &name("temporary"), 0).await.unwrap();
+        stage.a.remove(top, &name("temporary"), false).await.unwrap();
+        stage.a.write(ino, handle, 0, big(1)).await.unwrap();
+        let desk = stage.mkdir(ROOT, "desk").await;
+        for label in ["first", "second"] {
+            stage.shift(top, label, desk).await.unwrap();
+        }
+        stage.world.pause(A);
+        // The first takes the roll calls, and the second a poll of the orphan's shard.
+        for (label, expected) in [("first", Ok(())), ("second", Err(Errno::DQUOT))] {
+            assert_eq!(stage.within(SECOND, stage.shift(desk, label, other)).await, expected);
+        }
+    });
+}
