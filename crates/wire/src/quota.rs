@@ -215,8 +215,19 @@ pub struct ShareAccounts {
     pub under_way: UnderWay,
     #[serde(with = "Since::<8>")]
     pub orphans: Orphans,
+    #[serde(with = "Since::<8>")]
+    pub shifts: Shifts,
 }
 call!(782, Council, ShareAccounts => Led<Shared>);
+
+/// What recounts have been doing since a shard's last report, and may have handed on to other shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shifts {
+    /// They take inodes from the first project to the second.
+    pub between: BTreeSet<(ProjectId, ProjectId)>,
+    /// An earlier leader or a repair began some, so they may concern any project.
+    pub has_unknown: bool,
+}
 
 /// The projects whose counts include unlinked files, which may have been closed by now.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -279,6 +290,8 @@ pub struct Reserve {
     pub report: ShareAccounts,
     pub ticket: Ticket,
     pub growths: Vec<Growth>,
+    /// What is moved may turn out to be under the quota already.
+    pub is_move: bool,
 }
 call!(783, Council, Reserve => Led<Vec<ProjectId>>);
 

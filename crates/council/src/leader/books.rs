@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_wire::{
     Life, ProjectId, ShardId,
     map::ClusterMap,
-    quota::{Accounts, Amount, Growth, Orphans, Poll, ShareAccounts, Shared, Ticket, add_to},
+    quota::{
+        Accounts, Amount, Growth, Orphans, Poll, ShareAccounts, Shared, Shifts, Ticket, add_to,
+    },
 };
 
 pub struct Books {
@@ -28,11 +30,13 @@ struct Report {
     index: u64,
     accounts: Accounts,
     orphans: Orphans,
+    shifts: Shifts,
     answered: Poll,
 }
 
 struct Reservation {
     growths: Vec<Growth>,
+    is_move: bool,
     stage: Stage,
 }
 
@@ -62,7 +66,8 @@ impl Books {
     }
 
     pub fn enter(&mut self, map: &ClusterMap, report: ShareAccounts) {
-        let ShareAccounts { shard, index, accounts, answers, under_way, orphans, .. } = report;
+        let ShareAccounts { shard, index, accounts, answers, under_way, orphans, shifts, .. } =
+            report;
         if !map.shards.contains_key(&shard) {
             return;
         }
@@ -72,7 +77,7 @@ impl Books {
             self.unanswered.remove(&shard);
         }
         if kept.index <= index {
-            (kept.index, kept.orphans) = (index, orphans);
+            (kept.index, kept.orphans, kept.shifts) = (index, orphans, shifts.clone());
             kept.accounts.outer.keys().for_each(|project| _ = self.sum.outer.remove(project));
             self.sum.merge(&accounts);
             self.sum.deduct(&std::mem::replace(&mut kept.accounts, accounts));
@@ -80,10 +85,16 @@ impl Books {
         }
 
         let (poll, mut charged) = (self.next_poll(), Vec::new());
-        self.reservations.retain(|(judge, ticket), Reservation { growths, stage }| {
+        self.reservations.retain(|(judge, ticket), Reservation { growths, is_move, stage }| {
             let is_over = *judge == shard && under_way.has_ended(*ticket);
             match *stage {
-                Stage::Asked(_) => !is_over,
+                Stage::Asked(_) => {
+                    // The recount may have been handed to a shard that has answered already.
+                    if may_make_room(&self.sum, &shifts, growths, *is_move) {
+                        *stage = Stage::Asked(poll);
+                    }
+                    !is_over
+                }
                 Stage::Held if is_over => {
                     *stage = Stage::Ended(poll);
                     charged.extend(growths.iter().map(|it| it.shard));
@@ -111,13 +122,17 @@ impl Books {
         map: &ClusterMap,
         key: (ShardId, Ticket),
         growths: &[Growth],
+        is_move: bool,
     ) -> Option<Vec<ProjectId>> {
         // Shards then send no reports.
         if map.quotas.is_empty() {
             return Some(Vec::new());
         }
-        let asked =
-            Reservation { growths: growths.to_vec(), stage: Stage::Asked(self.next_poll()) };
+        let asked = Reservation {
+            growths: growths.to_vec(),
+            is_move,
+            stage: Stage::Asked(self.next_poll()),
+        };
         let Stage::Asked(poll) = self.reservations.entry(key).or_insert(asked).stage else {
             return Some(Vec::new());
         };
@@ -132,7 +147,13 @@ impl Books {
             self.reservations.entry(key).and_modify(|it| it.stage = Stage::Held);
             return Some(Vec::new());
         }
-        let late = self.may_have_made_room(&tight, poll);
+        let mut late = self.may_have_made_room(&tight, poll);
+        // A directory that has just been moved in may be on a shard that has reported nothing of the quota.
+        let may_recount =
+            |it: &Report| is_move || may_make_room(&self.sum, &it.shifts, growths, false);
+        let recounting =
+            self.reports.iter().filter(|(_, it)| it.answered < poll && may_recount(it));
+        late.extend(recounting.map(|(shard, _)| *shard));
         if !late.is_empty() {
             self.ask(late, poll);
             return None;
@@ -219,4 +240,14 @@ impl Books {
         self.last_poll.number += 1;
         self.last_poll
     }
+}
+
+/// Whether these recounts take anything out of the growths' quotas, or may bring in what is being moved.
+fn may_make_room(sum: &Accounts, shifts: &Shifts, growths: &[Growth], is_move: bool) -> bool {
+    let enters = |from, to| {
+        let entered = sum.entered(from, to);
+        growths.iter().flat_map(|it| sum.entered(it.from, it.to)).any(|it| entered.contains(&it))
+    };
+    shifts.has_unknown
+        || shifts.between.iter().any(|&(from, to)| enters(to, from) || is_move && enters(from, to))
 }

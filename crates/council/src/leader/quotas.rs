@@ -59,14 +59,14 @@ impl Leader {
     pub async fn reserve(
         self: Rc<Self>,
         _: NodeId,
-        Reserve { report, ticket, growths }: Reserve,
+        Reserve { report, ticket, growths, is_move }: Reserve,
     ) -> Answer<Vec<ProjectId>> {
         let key = (report.shard, ticket);
         self.books.borrow_mut().enter(self.council.state().map(), report);
         let pause = report_gap(self.council.state().map().shards.len()) / LOOKS_PER_GAP;
         loop {
             let lacking =
-                self.books.borrow_mut().reserve(self.council.state().map(), key, &growths);
+                self.books.borrow_mut().reserve(self.council.state().map(), key, &growths, is_move);
             self.send_polls();
             match lacking {
                 None => self.host().sleep(pause).await,

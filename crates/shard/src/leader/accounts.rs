@@ -14,7 +14,7 @@ use baton_wire::{
     map::Quota,
     quota::{
         self, Accounts, Amount, AuditAccounts, Audited, GetAccounts, Poll, ShareAccounts, Shared,
-        Statement, Ticket, UnderWay, add_to,
+        Shifts, Statement, Ticket, UnderWay, add_to,
     },
     shard::Refusal,
 };
@@ -45,6 +45,8 @@ pub struct Quotas {
     pub under_way: RefCell<UnderWay>,
     /// Those that the council has ruled on, each with the latest of its terms that was known then.
     pub granted: RefCell<BTreeMap<Ticket, u64>>,
+    /// Kept until the council has heard of them after they have ended.
+    pub shifts: RefCell<Shifts>,
     pub held_orphans: RefCell<HeldOrphans>,
     pub transfers: Flights<(Ino, Link), Option<ProjectId>>,
 }
@@ -95,7 +97,11 @@ impl Leader {
             quotas.is_report_due.set(false);
             let _or_else_next_time = self.host().timeout(IDLE_GAP, self.answer_poll()).await;
             let (Ok(report), asked_at) = (self.own_report(), self.host().now()) else { return };
+            let idle_since = (!self.has_recounts()).then(|| self.records().last_recount());
             let shared = self.map.council().call(&report).await;
+            if idle_since == Some(self.records().last_recount()) {
+                quotas.shifts.take();
+            }
             shared.poll.into_iter().for_each(|poll| self.hear_poll(poll));
             quotas.learn(shared, asked_at);
             self.host().sleep(self.report_gap()).await;
@@ -134,16 +140,19 @@ impl Leader {
         // A damaged table shows no directory.
         self.check()?;
         let (mut answers, mut under_way) = <(Poll, UnderWay)>::default();
-        let mut orphans = Default::default();
+        let (mut orphans, mut shifts) = Default::default();
         if self.promises_room() {
             (answers, under_way) =
                 (self.quotas.answered.get(), self.quotas.under_way.borrow().clone());
             // That ends the reservations of earlier leaders.
             under_way.last.term = self.term;
             orphans = self.quotas.held_orphans.borrow().summary();
+            let mut known = self.quotas.shifts.borrow_mut();
+            known.has_unknown |= known.between.is_empty() && self.has_recounts();
+            shifts = known.clone();
         }
         let (shard, index) = (self.shard, self.group.applied());
-        Ok(ShareAccounts { shard, index, accounts, gone, answers, under_way, orphans })
+        Ok(ShareAccounts { shard, index, accounts, gone, answers, under_way, orphans, shifts })
     }
 
     pub(super) fn has_quotas(&self) -> bool {

@@ -333,6 +333,7 @@ impl Leader {
         self.note_served(&outcome.served);
         outcome.served.iter().for_each(|ticket| self.ticket_waits.notify(ticket));
         if outcome.recharged {
+            self.quotas.shifts.borrow_mut().between.extend(&outcome.shifts);
             self.quotas.report_soon();
         }
         if outcome.left_cut {

@@ -29,7 +29,28 @@ impl Leader {
         self: &Rc<Self>,
         order: &mut Order,
     ) -> Result<Ruling, Refusal> {
-        let growths = match &order.change {
+        match &order.change {
+            Change::Link { dir, ino, .. } => {
+                order.evidence.crosses_quotas = self.is_across_an_edge(*dir, *ino).await?;
+            }
+            Change::Acquire { ino } | Change::Demand { ino }
+                if self.project_in(*ino) != ProjectId::NONE =>
+            {
+                self.await_first_accounts().await;
+            }
+            _ => {}
+        }
+        let is_move = matches!(order.change, Change::Rename { .. });
+        let ruling = self.rule_on(async || self.growths_of(order).await, is_move).await?;
+        order.evidence.over_quota.clone_from(&ruling.lacking);
+        if let Change::Create { dir, write, .. } = &mut order.change {
+            *write &= !self.is_near_quota(*dir);
+        }
+        Ok(ruling)
+    }
+
+    async fn growths_of(&self, order: &mut Order) -> Result<Vec<Growth>, Refusal> {
+        Ok(match &order.change {
             Change::Create { dir, inode, .. } => {
                 let amount = Amount { bytes: inode.target.len() as u64, files: 1 };
                 vec![Growth::new(
@@ -39,8 +60,8 @@ impl Leader {
                 )]
             }
             // These are stores into a mapping, whose program may be past hearing of an error.
-            Change::Write { claim: Some(_), .. } => return Ok(Ruling::default()),
-            Change::Flush { .. } if self.promises_room() => return Ok(Ruling::default()),
+            Change::Write { claim: Some(_), .. } => Vec::new(),
+            Change::Flush { .. } if self.promises_room() => Vec::new(),
             Change::Write { ino, extents, .. } | Change::Flush { ino, extents, .. } => {
                 self.growth_of_file(*ino, |inode| self.bytes_added(inode, extents))
             }
@@ -51,29 +72,29 @@ impl Leader {
             }
             Change::Rename { dir, to_dir, to_name, mode, .. } => {
                 let Some(moved) = self.moved_by(&order.change) else {
-                    return Ok(Ruling::default());
+                    return Ok(Vec::new());
                 };
                 let target = self.look(*to_dir, Some(to_name)).await?;
                 order.evidence.sighting = Some(target).filter(|_| to_dir.shard() != self.shard);
                 self.growths_of_rename(self.project_in(*dir), moved, target, *mode).await?
             }
-            Change::Link { dir, ino, .. } => {
-                order.evidence.crosses_quotas = self.is_across_an_edge(*dir, *ino).await?;
-                return Ok(Ruling::default());
-            }
-            Change::Acquire { ino } | Change::Demand { ino } => {
-                if self.project_in(*ino) != ProjectId::NONE {
-                    self.await_first_accounts().await;
-                }
-                return Ok(Ruling::default());
-            }
-            _ => return Ok(Ruling::default()),
-        };
-        let is_move = matches!(order.change, Change::Rename { .. });
-        let ruling = self.find_room(growths, is_move).await?;
-        order.evidence.over_quota.clone_from(&ruling.lacking);
-        if let Change::Create { dir, write, .. } = &mut order.change {
-            *write &= !self.is_near_quota(*dir);
+            _ => Vec::new(),
+        })
+    }
+
+    /// A refusal waits for recounts, which may put the change under other quotas than it was weighed for.
+    async fn rule_on(
+        self: &Rc<Self>,
+        mut weigh: impl AsyncFnMut() -> Result<Vec<Growth>, Refusal>,
+        arrives_whole: bool,
+    ) -> Result<Ruling, Refusal> {
+        let ends = |growths: &[Growth]| Vec::from_iter(growths.iter().map(|it| (it.from, it.to)));
+        let growths = weigh().await?;
+        let judged = ends(&growths);
+        let ruling = self.find_room(growths, arrives_whole).await?;
+        if !ruling.lacking.is_empty() && ends(&weigh().await?) != judged {
+            // The sender's retry is judged afresh.
+            return Err(Refusal::Unavailable);
         }
         Ok(ruling)
     }
@@ -89,13 +110,14 @@ impl Leader {
     }
 
     pub(super) async fn judge_graft(self: &Rc<Self>, graft: &Graft) -> Result<Ruling, Refusal> {
-        let project = self.project_in(graft.dir);
-        if project == ProjectId::NONE || !matches!(graft.source, Source::Links(0)) {
+        let project = || self.project_in(graft.dir);
+        if project() == ProjectId::NONE || !matches!(graft.source, Source::Links(0)) {
             return Ok(Ruling::default());
         }
         let attr = self.look(graft.entry.ino, None).await?.attr;
         let amount = attr.as_ref().map(Amount::of).unwrap_or_default();
-        self.find_room(vec![Growth::new(project, amount, graft.entry.ino.shard())], true).await
+        let weigh = async || Ok(vec![Growth::new(project(), amount, graft.entry.ino.shard())]);
+        self.rule_on(weigh, true).await
     }
 
     pub(super) fn promises_room(&self) -> bool {
@@ -170,7 +192,7 @@ impl Leader {
         if self.quotas.has_heard() && !growths.iter().any(is_in_doubt) {
             return Ok(Ruling::default());
         }
-        self.reserve(growths).await
+        self.reserve(growths, arrives_whole).await
     }
 
     fn growth_of_file(&self, ino: Ino, added: impl FnOnce(&Inode) -> u64) -> Vec<Growth> {

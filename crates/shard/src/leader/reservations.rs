@@ -36,7 +36,11 @@ impl Drop for Reservation {
 }
 
 impl Leader {
-    pub(super) async fn reserve(self: &Rc<Self>, growths: Vec<Growth>) -> Result<Ruling, Refusal> {
+    pub(super) async fn reserve(
+        self: &Rc<Self>,
+        growths: Vec<Growth>,
+        is_move: bool,
+    ) -> Result<Ruling, Refusal> {
         let ticket = {
             let mut under_way = self.quotas.under_way.borrow_mut();
             let ticket = Ticket { term: self.term, number: under_way.last.number + 1 };
@@ -45,7 +49,7 @@ impl Leader {
             ticket
         };
         let _reservation = Some(Reservation(self.clone(), ticket));
-        let ask = Reserve { report: self.own_report()?, ticket, growths };
+        let ask = Reserve { report: self.own_report()?, ticket, growths, is_move };
         let asking = async {
             loop {
                 let term = self.quotas.council_term();

@@ -37,7 +37,7 @@ mod tests;
 
 use baton_consensus::{Key, Machine, Table};
 use baton_wire::{
-    ChunkId, Ino, NodeId, SessionId, ShardId, Since, TrioId,
+    ChunkId, Ino, NodeId, ProjectId, SessionId, ShardId, Since, TrioId,
     fs::{Caller, Kind, Timestamp},
     token::WriteToken,
 };
@@ -159,6 +159,8 @@ pub struct Outcome {
     pub left_cut: bool,
     /// Something that quotas go by has changed.
     pub recharged: bool,
+    /// Recounts have begun, each from one project to another.
+    pub shifts: Vec<(ProjectId, ProjectId)>,
     /// Tickets that left a lock's queue.
     pub served: Vec<u64>,
 }

@@ -186,8 +186,10 @@ fn alter(draft: &mut Draft, ino: Ino, change: impl FnOnce(&mut Inode)) -> Result
     let inode = draft.amend(ino)?;
     let before = inode.inner_project();
     change(inode);
-    if inode.attr.kind == Kind::Dir && inode.parts > 0 && inode.inner_project() != before {
+    let after = inode.inner_project();
+    if inode.attr.kind == Kind::Dir && inode.parts > 0 && after != before {
         begin_recount(draft, ino);
+        draft.outcome.shifts.push((before, after));
     }
     draft.outcome.recharged = true;
     Ok(())

@@ -29,6 +29,7 @@ mod pushes;
 mod quotas;
 mod racks;
 mod reads;
+mod recounts;
 mod recoveries;
 mod releases;
 mod repairs;
