@@ -8,7 +8,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter::successors,
-    ops::{Add, Sub},
+    ops::{Add, Mul, Sub},
     time::Duration,
 };
 
@@ -62,6 +62,14 @@ impl Add for Amount {
 
     fn add(self, Self { bytes, files }: Self) -> Self {
         Self { bytes: self.bytes.saturating_add(bytes), files: self.files.saturating_add(files) }
+    }
+}
+
+impl Mul<u64> for Amount {
+    type Output = Self;
+
+    fn mul(self, times: u64) -> Self {
+        Self { bytes: self.bytes.saturating_mul(times), files: self.files.saturating_mul(times) }
     }
 }
 

@@ -28,6 +28,13 @@ const COUNCIL_PATIENCE: Duration = Duration::from_secs(1);
 const INTENT_POLL: Duration = Duration::from_millis(5);
 const AUDIT_PAGE: usize = 1024;
 
+#[derive(Clone, Copy)]
+pub enum Figures {
+    Known,
+    /// Each shard that has not been heard of has grown as much as this one. So each keeps to its share.
+    Feared,
+}
+
 #[derive(Default)]
 pub struct Quotas {
     others: RefCell<Accounts>,
@@ -36,6 +43,10 @@ pub struct Quotas {
     /// When those figures were asked for, once some have been whole.
     asked_at: Cell<Option<Time>>,
     heard: Signal,
+    /// This shard's counts in the report that brought the last whole figures.
+    told: RefCell<Option<BTreeMap<ProjectId, Amount>>>,
+    /// When the first report after that was sent.
+    unanswered_since: Cell<Option<Time>>,
     is_report_due: Cell<bool>,
     /// Notified when that is set.
     pub recharged: Signal,
@@ -98,7 +109,13 @@ impl Leader {
             let _or_else_next_time = self.host().timeout(IDLE_GAP, self.answer_poll()).await;
             let (Ok(report), asked_at) = (self.own_report(), self.host().now()) else { return };
             let idle_since = (!self.has_recounts()).then(|| self.records().last_recount());
+            quotas.unanswered_since.update(|since| since.or(Some(asked_at)));
+            quotas.told.borrow_mut().get_or_insert_with(|| report.accounts.used.clone());
             let shared = self.map.council().call(&report).await;
+            if shared.is_whole {
+                quotas.told.replace(Some(report.accounts.used));
+                quotas.unanswered_since.set(None);
+            }
             if idle_since == Some(self.records().last_recount()) {
                 quotas.shifts.take();
             }
@@ -160,21 +177,35 @@ impl Leader {
     }
 
     /// The quotas that cover a project, each with what counts against it.
-    pub(super) fn quotas_over(&self, project: ProjectId) -> Vec<(Quota, Amount)> {
+    pub(super) fn quotas_over(&self, project: ProjectId, figures: Figures) -> Vec<(Quota, Amount)> {
         let (map, lineage) = (self.map.get(), self.quotas.others.borrow().lineage(project));
-        let with_total = |project| Some((*map.quotas.get(&project)?, self.total_of(project)));
+        let with_total = |it| Some((*map.quotas.get(&it)?, self.total_of(it, figures)));
         lineage.into_iter().filter_map(with_total).collect()
     }
 
     /// What a project takes, with those inside it.
-    pub(super) fn total_of(&self, project: ProjectId) -> Amount {
+    pub(super) fn total_of(&self, project: ProjectId, figures: Figures) -> Amount {
         let (others, inner) = (self.quotas.others.borrow(), self.quotas.inner.borrow());
+        let (told, unheard) = (self.quotas.told.borrow(), self.unheard_shards());
+        let told = told.as_ref().filter(|_| matches!(figures, Figures::Feared));
         let add = |sum, project: &ProjectId| {
-            let elsewhere = others.used.get(project).copied().unwrap_or_default();
+            let count_in =
+                |used: &BTreeMap<_, Amount>| used.get(project).copied().unwrap_or_default();
             let held = self.quotas.held_orphans.borrow().used_by(*project);
-            sum + elsewhere + held + self.records().used_by(*project)
+            let own = held + self.records().used_by(*project);
+            sum + count_in(&others.used) + own + (own - told.map_or(own, count_in)) * unheard
         };
         inner.get(&project).into_iter().flatten().chain([&project]).fold(Amount::default(), add)
+    }
+
+    /// How many may be taking room without this one's knowledge, because the council's answer is overdue.
+    /// Below level 8 a shard refuses by its own figures, so it must fear nothing.
+    pub(super) fn unheard_shards(&self) -> u64 {
+        let is_overdue = |since| self.host().now() > since + self.report_gap();
+        match self.promises_room() && self.quotas.unanswered_since.get().is_some_and(is_overdue) {
+            true => self.map.get().shards.len().saturating_sub(1) as u64,
+            false => 0,
+        }
     }
 
     /// Whether some inode, on any shard, may have yet to join its directory's project.

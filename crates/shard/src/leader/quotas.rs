@@ -11,7 +11,7 @@ use baton_wire::{
     shard::{Change, Detail, Refusal},
 };
 
-use super::{Leader, coordinator::PEER_PATIENCE, reservations::Ruling};
+use super::{Leader, accounts::Figures, coordinator::PEER_PATIENCE, reservations::Ruling};
 use crate::{
     peer::Sight,
     state::{
@@ -138,24 +138,26 @@ impl Leader {
             return Allowance::Bytes(0);
         }
         let uncounted = self.uncounted(inode);
-        self.headroom(inode.attr.ino).bytes.map_or(Allowance::Unlimited, |it| {
-            Allowance::Bytes(it.free.saturating_sub(BUFFERING_ROOM).saturating_sub(uncounted))
+        self.headroom(inode.attr.ino, Figures::Feared).bytes.map_or(Allowance::Unlimited, |it| {
+            let share = it.free / (self.unheard_shards() + 1);
+            Allowance::Bytes(share.saturating_sub(BUFFERING_ROOM).saturating_sub(uncounted))
         })
     }
 
     pub(super) fn is_near_quota(&self, ino: Ino) -> bool {
-        self.has_quotas() && self.headroom(ino).bytes.is_some_and(|it| it.free < BUFFERING_ROOM)
+        self.has_quotas()
+            && self.headroom(ino, Figures::Known).bytes.is_some_and(|it| it.free < BUFFERING_ROOM)
     }
 
     pub(super) async fn show_headroom(&self, ino: Ino) -> Detail {
         if self.project_in(ino) != ProjectId::NONE && self.has_quotas() {
             self.await_recent_accounts().await;
         }
-        Detail::Headroom(self.headroom(ino))
+        Detail::Headroom(self.headroom(ino, Figures::Known))
     }
 
-    fn headroom(&self, ino: Ino) -> Headroom {
-        let quotas = self.quotas_over(self.project_in(ino));
+    fn headroom(&self, ino: Ino, figures: Figures) -> Headroom {
+        let quotas = self.quotas_over(self.project_in(ino), figures);
         let left = |limit: u64, used| quota::Allowance { free: limit.saturating_sub(used), limit };
         Headroom {
             bytes: quotas.iter().filter_map(|(it, used)| Some(left(it.bytes?, used.bytes))).min(),
@@ -175,10 +177,15 @@ impl Leader {
             return Ok(Ruling::default());
         }
         let entered = |growth: &Growth| {
-            let left = self.quotas_over(growth.from);
-            self.quotas_over(growth.to).into_iter().filter(move |it| !left.contains(it))
+            let left = self.quotas_over(growth.from, Figures::Feared);
+            self.quotas_over(growth.to, Figures::Feared)
+                .into_iter()
+                .filter(move |it| left.iter().all(|left| left.0 != it.0))
         };
-        let exceeds = |growth: &Growth| entered(growth).any(|it| growth.exceeds(&it.0, it.1));
+        let exceeds = |growth: &Growth| {
+            let feared = Growth { amount: growth.amount * (self.unheard_shards() + 1), ..*growth };
+            entered(growth).any(|it| feared.exceeds(&it.0, it.1))
+        };
         self.await_first_accounts().await;
         if !self.promises_room() {
             if growths.iter().any(exceeds) {

@@ -10,7 +10,7 @@ use baton_wire::{
 };
 use futures::future::{join_all, try_join_all};
 
-use super::{Leader, coordinator::PEER_PATIENCE};
+use super::{Leader, accounts::Figures, coordinator::PEER_PATIENCE};
 use crate::{
     peer::{Inherit, Sight},
     state::{
@@ -61,7 +61,9 @@ impl Leader {
         heirs.extend(ended.filter(|(_, heir)| *heir != ProjectId::NONE));
         let share = QUOTAS_MAX.div_ceil(map.shards.len().max(1));
         let latest = heirs.split_off(heirs.len().saturating_sub(share));
-        heirs.retain(|(it, _)| !self.quotas.has_heard() || self.total_of(*it) != Amount::default());
+        heirs.retain(|(it, _)| {
+            !self.quotas.has_heard() || self.total_of(*it, Figures::Known) != Amount::default()
+        });
         [heirs, latest].concat()
     }
 

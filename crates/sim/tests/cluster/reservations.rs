@@ -4,7 +4,11 @@ use std::cell::{Cell, RefCell};
 
 use baton_sim::{Mount, name};
 use baton_snapshot::NotRestored;
-use baton_wire::{Call, Errno, Ino, NodeId, fs::RenameMode, quota::ShareAccounts};
+use baton_wire::{
+    Call, Errno, Ino, NodeId,
+    fs::RenameMode,
+    quota::{Reserve, ShareAccounts},
+};
 use baton_world::Verdict;
 use futures::future::{join, join_all, join3};
 
@@ -217,5 +221,34 @@ fn a_file_that_is_moved_before_its_close_is_weighed_with_its_buffered_writes() {
         stage.b.write(ino, handle, 0, big(1)).await.unwrap();
         assert_eq!(stage.shift(ROOT, "f", top).await, Err(Errno::DQUOT));
         stage.b.close(handle).await.unwrap();
+    });
+}
+
+#[test]
+fn shards_that_hear_nothing_of_each_other_share_what_was_left() {
+    play(async |stage| {
+        let (top, mut dirs, mut leaders) = (stage.mkdir(ROOT, "top").await, Vec::new(), Vec::new());
+        for label in ["a", "b", "c"] {
+            dirs.push(stage.directory_away_from(top, label, &leaders).await);
+            leaders.push(stage.leader_of(dirs[dirs.len() - 1]).await);
+        }
+        stage.limit(top, Some(10 * BIG + 1), None).await;
+        let methods = [ShareAccounts::METHOD, Reserve::METHOD, baton_wire::council::Relay::METHOD];
+        stage.world.sleep(SECOND).await;
+        stage.intercept(Verdict::Drop, move |it| methods.contains(&it.method()));
+        stage.world.sleep(2 * SECOND).await;
+        let saved = Cell::new(0);
+        let fill = async |dir| {
+            while stage.save(dir, &saved.get().to_string()).await != Err(Errno::DQUOT) {
+                saved.update(|it| it + 1);
+            }
+        };
+        let releasing = async {
+            stage.world.sleep(4 * SECOND).await;
+            assert!((3..=10).contains(&saved.get()), "{} files were let in", saved.get());
+            stage.release();
+        };
+        join(join_all(dirs.into_iter().map(fill)), releasing).await;
+        assert!(stage.walk_below(top).await.bytes >= 10 * BIG);
     });
 }
