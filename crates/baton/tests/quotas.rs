@@ -103,3 +103,13 @@ for _ in range(6):
         temporaries 3"#,
     );
 }
+
+#[test]
+fn fallocate_asks_no_room_for_the_hole_before_its_range() {
+    sh(
+        &Cluster::up(),
+        "mkdir mnt/0/show; baton quota set show --bytes 7M
+        fallocate -o 1G -l 7M mnt/1/show/image
+        refused 'quota exceeded' fallocate -o 2G -l 8M mnt/1/show/image",
+    );
+}

@@ -101,14 +101,15 @@ impl Client {
         .map(drop)
     }
 
-    /// Grows the file to `size` if it is smaller.
-    pub async fn grow(&self, handle: Handle, size: u64) -> Result<()> {
+    /// Grows the file to `size` if it is smaller, and the new part of `from..size` would fit its quotas.
+    pub async fn grow(&self, handle: Handle, from: u64, size: u64) -> Result<()> {
+        let from = if self.0.host.level().get() >= baton_wire::room::LEVEL { from } else { 0 };
         let open = self.handle(handle)?;
         let ino = open.file.ino;
         self.change_content(
             ino,
             Some(&open),
-            Change::Grow { ino, size, strip: open.file.strip.get() },
+            Change::Grow { ino, size, strip: open.file.strip.get(), from },
         )
         .await
         .map(drop)

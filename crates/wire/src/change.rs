@@ -83,7 +83,14 @@ pub enum Change {
     /// Makes `from..to` a hole, keeping the size. Recalls like a write.
     Punch { ino: Ino, from: u64, to: u64, strip: Strip },
     /// Grows the file to `size` if it is smaller. Recalls like a write.
-    Grow { ino: Ino, size: u64, strip: Strip },
+    Grow {
+        ino: Ino,
+        size: u64,
+        strip: Strip,
+        /// No room is asked for before this offset.
+        #[serde(with = "Since::<8>")]
+        from: u64,
+    },
     /// Stores the same bytes in fewer extents. `EAGAIN` if anything but an append has happened
     /// since `content_version`. No version changes and nothing is recalled.
     Compact { ino: Ino, content_version: u64, extent: Extent },

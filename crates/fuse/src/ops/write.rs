@@ -253,7 +253,7 @@ impl Filesystem {
             self.client.punch(handle, args.offset, end).await?;
         }
         if grows {
-            self.client.grow(handle, end).await?;
+            self.client.grow(handle, args.offset, end).await?;
         }
         if let (Some(hold), Some(frozen)) = (&hold, frozen)
             && let Ok(Attr { size, .. }) = self.client.stat(ino).await

@@ -67,8 +67,9 @@ impl Leader {
             }
             Change::Append { ino, data, .. } => self.growth_of_file(*ino, |_| data.size()),
             // It reserves nothing, but is how a program asks whether its stores into a mapping will fit.
-            Change::Grow { ino, size, .. } => {
-                self.growth_of_file(*ino, |inode| size.saturating_sub(inode.attr.size))
+            // Below level 8 it does not say where its range begins.
+            Change::Grow { ino, size, from, .. } if self.promises_room() => {
+                self.growth_of_file(*ino, |inode| size.saturating_sub(inode.attr.size.max(*from)))
             }
             Change::Rename { dir, to_dir, to_name, mode, .. } => {
                 let Some(moved) = self.moved_by(&order.change) else {

@@ -242,7 +242,7 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
             let detail = content::punch(draft, session, *ino, *from, *to)?;
             attributes::strip(draft, *ino, *strip).map(|()| detail)
         }
-        Change::Grow { ino, size, strip } => {
+        Change::Grow { ino, size, strip, .. } => {
             let detail = content::grow(draft, session, *ino, *size)?;
             attributes::strip(draft, *ino, *strip).map(|()| detail)
         }

@@ -63,7 +63,10 @@ fn no_old_byte_comes_back_when_the_leader_dies_during_a_truncation() {
         assert!(!truncation.is_done());
         farm.power_cut(other.leader(ino.shard()));
         other
-            .submit(ino, Change::Grow { ino, size: 2 * EXTENTS, strip: Default::default() })
+            .submit(
+                ino,
+                Change::Grow { ino, size: 2 * EXTENTS, strip: Default::default(), from: 0 },
+            )
             .await
             .unwrap();
         let answer = other.ask(ino, Query::Read { ino, offset: 0, len: u64::MAX }).await;

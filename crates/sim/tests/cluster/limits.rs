@@ -65,7 +65,7 @@ fn changes(ino: Ino) -> Vec<Change> {
         },
         Change::Append { ino, data: extent.data.clone(), strip },
         Change::Punch { ino, from: 0, to: 1, strip },
-        Change::Grow { ino, size: 1 << 30, strip },
+        Change::Grow { ino, size: 1 << 30, strip, from: 0 },
         Change::Compact { ino, content_version: 1, extent },
         Change::Rename {
             dir,
