@@ -15,4 +15,12 @@ They need the `pids` controller, and say so where there is none.
 
 **Cost.** Three idle threads in each process. A standing thread in every pool would have doubled an idle node's threads.
 
-**What remains.** While the shortage lasts a process does two such jobs at a time, and a third waits if both are stuck in the kernel.
+## Two stuck jobs stopped every pool
+
+**Found by** a reviewer of the known bugs (a model). During such a shortage, any two jobs that stuck in the kernel held up all of a process's purges and disk work.
+
+**Fix.** The reserve has seven threads, and gives one pool at most three. That costs four more idle threads in each process.
+
+**Test.** In `baton-os`: `with_no_new_threads_one_pools_stuck_jobs_hold_up_no_other_pool`, which failed before.
+
+**What remains.** Three stuck jobs hold up their own pool, and six all pools, until a thread can start. Each stuck job keeps a thread, so any reserve has such a bound.
