@@ -30,6 +30,9 @@ So the log and the state file now each keep 4 MiB allocated ahead of what they h
 does not grow and makes small checkpoints, so it uses the same pages again. It costs a few `fallocate` calls for each checkpoint.
 `disks::three_full_disks_stop_no_read_once_their_ballast_is_used_up` gave `EIO` before. It passed 7 runs of 7 afterwards, and once with 70 s in place of its 12.
 
+On a disk of over 320 MiB a node still counted on the ballast that it had lost, and let a checkpoint owe up to all of those 4 MiB. It now goes by what is left of it, and so owes a quarter at most.
+That was found by reading. Its test checks only the sum: `a_large_disk_with_no_ballast_owes_only_what_its_allocated_pages_can_pay_for`.
+
 **Still open.** We allocate the lowest unwritten pages, and redb is only likely to take those. A node with no ballast still waits for room if it owed more than that to a checkpoint when the disk filled. So does one that first ran on a disk with nothing free, or has
 no `fallocate`. Serving reads with no write at all was not built.
 

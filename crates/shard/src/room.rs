@@ -106,7 +106,7 @@ impl Room {
             // A hollow replica has made room on the disk, but is of no use to its group.
             let is_cramped = free < reserve || groups.has_hollow();
             let is_needed = is_cramped && self.is_needed(free < floor);
-            let room = baton_consensus::Room { free, floor, is_needed, is_tight };
+            let room = baton_consensus::Room { free, floor, ballast, is_needed, is_tight };
             groups.set_room(room);
             if groups.is_starved() && !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(free, "No space left on device: the shards go on without this node");

@@ -31,6 +31,8 @@ pub struct Room {
     pub free: u64,
     /// The free space that the replicas leave alone.
     pub floor: u64,
+    /// How much of its ballast the disk still holds.
+    pub ballast: u64,
     /// Some group cannot go on without this node, so entries may take the floor too.
     pub is_needed: bool,
     /// Checkpoints are then small and frequent, and the space of what has been deleted is given back.
@@ -39,7 +41,7 @@ pub struct Room {
 
 impl Default for Room {
     fn default() -> Self {
-        Self { free: u64::MAX, floor: 0, is_needed: false, is_tight: false }
+        Self { free: u64::MAX, floor: 0, ballast: 0, is_needed: false, is_tight: false }
     }
 }
 
@@ -47,6 +49,16 @@ impl Room {
     /// What a node that is needed must have left, free or in its ballast, for checkpoints alone.
     pub fn working_space(&self) -> u64 {
         self.floor.min(BALLAST_CREDIT_MAX)
+    }
+
+    fn credit(&self, ahead: u64) -> u64 {
+        // Once the ballast has gone, only what the state file has allocated ahead is left.
+        let held = self.working_space().min(self.ballast.saturating_add(ahead));
+        match self.is_needed {
+            true => self.free.max(held) / CREDIT_SHARE,
+            false => self.free.saturating_sub(self.floor),
+        }
+        .max(CREDIT_MIN)
     }
 }
 
@@ -92,12 +104,7 @@ impl Store {
 
     /// The most debt that the disk can bear.
     pub(super) fn credit(&self) -> u64 {
-        let room = self.room.get();
-        match room.is_needed {
-            true => room.free.max(room.working_space()) / CREDIT_SHARE,
-            false => room.free.saturating_sub(room.floor),
-        }
-        .max(CREDIT_MIN)
+        self.room.get().credit(self.config.allocated_ahead)
     }
 
     /// Whether the ballast could soon not pay for the backlog, were the free space to go at once.
@@ -113,5 +120,20 @@ impl Store {
         let room = self.room.get();
         let free = free.filter(|free| *free < room.free || room.floor == 0);
         self.room.set(Room { free: free.unwrap_or(room.free), ..room });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_disk_with_no_ballast_owes_only_what_its_allocated_pages_can_pay_for() {
+        let room = Room { free: 0, floor: 512 << 20, ballast: 0, is_needed: true, is_tight: true };
+        assert!(room.credit(4 << 20) * CREDIT_SHARE <= 4 << 20);
+        assert_eq!(
+            Room { ballast: 32 << 20, ..room }.credit(4 << 20) * CREDIT_SHARE,
+            BALLAST_CREDIT_MAX
+        );
     }
 }

@@ -68,7 +68,7 @@ fn a_group_goes_on_when_another_program_takes_every_disks_last_byte() {
     for is_needed_at_once in [true, false] {
         let cluster = Cluster::new(3, 1, Config::default());
         let fill = |is_needed| {
-            let room = Room { free: 0, floor: 1 << 20, is_needed, is_tight: false };
+            let room = Room { free: 0, floor: 1 << 20, ballast: 0, is_needed, is_tight: false };
             FOUNDERS.into_iter().for_each(|node| cluster.set_room(node, room));
         };
         cluster.write(0, 1);
@@ -131,7 +131,10 @@ fn a_replica_that_has_used_its_disks_last_byte_drops_its_table_too() {
     let cluster = Cluster::new(1, 1, cramped());
     let follower = others(cluster.await_leader(0).1)[0];
     cluster.write(0, 200);
-    cluster.set_room(follower, Room { free: 0, floor: 1 << 20, is_needed: false, is_tight: true });
+    cluster.set_room(
+        follower,
+        Room { free: 0, floor: 1 << 20, ballast: 0, is_needed: false, is_tight: true },
+    );
     cluster.write(0, 1);
     cluster.await_that("a hollow replica", || is_hollow(&cluster, follower));
 }
