@@ -14,5 +14,5 @@
 
 **Cost.** A workstation that was switched off cleanly needs the flag too.
 
-**Test.** `upgrade::tests::an_absent_workstation_is_named_and_not_shut_out_unasked`, in `baton`. It replaces the simulator's `an_upgrade_waits_for_a_mounted_workstation_that_is_cut_off`.
-That sent the council's request itself, which must still go ahead when the operator has said so.
+**Tests.** In `baton`, `upgrade::tests::an_upgrade_waits_for_a_mounted_workstation_that_is_cut_off` runs the command on a simulated cluster, and checks that the mount serves again.
+Its first form sent the council's request itself, which must still go ahead when the operator has said so. `an_absent_workstation_is_named_and_not_shut_out_unasked` checks the messages.

@@ -161,6 +161,40 @@ mod tests {
     }
 
     #[test]
+    fn an_upgrade_waits_for_a_mounted_workstation_that_is_cut_off() {
+        let (old, new) = (Level::NEWEST, Level(Level::NEWEST.0 + 1));
+        let (cluster, second) = (baton_sim::Cluster::new(0, 5), std::time::Duration::from_secs(1));
+        let (stores, workstation) = (cluster.nodes(), cluster.add(None));
+        let (rpc, council) = (cluster.operator().clone(), cluster.council().clone());
+        let admin = Admin { rpc, council, seeds: Vec::new() };
+        cluster.world.run_for(second);
+        cluster.world.block_on(async {
+            let upgrade = async |node| {
+                cluster.world.install(node, new);
+                cluster.reload(node, second / 1000).await;
+                cluster.world.sleep(2 * second).await;
+            };
+            cluster.world.install(admin.rpc.host().node(), new);
+            for node in stores {
+                upgrade(node).await;
+            }
+            cluster.world.isolate(&[workstation]);
+            cluster.world.sleep(14 * second).await;
+            let refusal = finish(&admin, false).await.unwrap_err().to_string();
+            assert!(refusal.contains("Node 5: away"), "{refusal}");
+            assert_eq!(cluster.map().await.level, old);
+
+            cluster.world.heal();
+            cluster.world.sleep(15 * second).await;
+            cluster.mount(workstation).stat(baton_wire::Ino::ROOT).await.unwrap();
+            upgrade(workstation).await;
+            finish(&admin, false).await.unwrap();
+            assert_eq!(cluster.map().await.level, new);
+        });
+        cluster.world.shutdown();
+    }
+
+    #[test]
     fn an_absent_workstation_is_named_and_not_shut_out_unasked() {
         let (old, new) = (Level(7), Level(8));
         let nodes = [node(0, true, new), node(5, false, old), node(6, false, Level::default())];

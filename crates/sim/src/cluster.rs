@@ -284,6 +284,10 @@ impl Cluster {
         &self.operator
     }
 
+    pub fn council(&self) -> &CouncilLink {
+        &self.council
+    }
+
     /// Asks the council as the operator, for however long it takes.
     pub async fn ask<C: Call<Reply = Led<T>>, T>(&self, request: C) -> T {
         self.council.call(&request).await
