@@ -46,3 +46,11 @@ Each storage node writes its map, with three syncs, at each start and each such 
 
 The tests are in `sim/tests/cluster/recoveries/policy.rs`, and each failed before. A recovery can now name a node that had just joined, so
 `recovery_waits_for_a_node_that_joined_just_before_the_loss_and_is_off` checks that, and then deletes the stored map to check the count as before.
+
+## What only a mount has heard
+
+A workstation that was cut off during its drain has stayed mounted, and so was let in. `recover` now asks every workstation which ones its map shows as removed, and shuts those out too.
+A hostile one can so have others shut out, which the command lists, but can let nobody in. `recovery_keeps_a_drain_that_only_another_workstation_had_heard_of` failed before.
+
+**The rest cannot be fixed while mounts go on.** Cut a workstation off together with the later survivors. Drain it in one run and not in another, and destroy every other machine. All that is left has the same bytes in both runs, so a recovery admits it in both or in neither.
+A drain that waited for those survivors would not help: the workstation would then not be shut out even before the loss. `recovery_keeps_a_drain_that_no_survivor_had_heard_of` is expected to fail.

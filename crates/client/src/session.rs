@@ -9,7 +9,7 @@ use baton_wire::{
         DeclareLevel, Forfeit, Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage,
     },
     map::Standing,
-    recovery::HasStayedMounted,
+    recovery::{GetRemovals, HasStayedMounted},
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
 };
@@ -192,6 +192,14 @@ impl Client {
             )
         });
         self.0.rpc.restrict(HasStayedMounted::METHOD, &[Role::Admin]);
+        let map = self.0.map.clone();
+        self.0.rpc.serve(move |_, GetRemovals| {
+            let map = map.get();
+            let removed =
+                map.nodes.iter().filter(|(_, it)| !it.stores && it.standing == Standing::Removed);
+            std::future::ready(removed.map(|(node, _)| *node).collect())
+        });
+        self.0.rpc.restrict(GetRemovals::METHOD, &[Role::Admin]);
         let mut incarnation = 0;
         while self.0.session.borrow().stage != Stage::Left {
             let id = match self.session_id() {

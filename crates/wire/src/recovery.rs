@@ -41,6 +41,11 @@ pub struct Remains {
 pub struct HasStayedMounted;
 call!(747, Mount, HasStayedMounted => bool);
 
+/// Asks a mount which workstations its map shows as removed. That may be later than any survivor's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRemovals;
+call!(759, Mount, GetRemovals => Vec<crate::NodeId>);
+
 /// Has a shard's leader log a fix. The reply is the directory of a [`Fix::MakeShelter`], unless
 /// something else has that name.
 #[derive(Clone, Debug, Serialize, Deserialize)]

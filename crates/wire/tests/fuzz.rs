@@ -22,7 +22,7 @@ fn fuzz_messages() {
         calls!(bytes => council::DeclareLevel, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => audit::VerifyMetadata, recovery::ListRemains, recovery::Mend,
-            recovery::Repaired, recovery::HasStayedMounted);
+            recovery::Repaired, recovery::HasStayedMounted, recovery::GetRemovals);
         calls!(bytes => shard::ListNamed, council::RenewWithWindow, council::IsOutOfTouch);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::BeginRevoke, council::AwaitRevoke,

@@ -58,6 +58,7 @@ fn golden_public_messages() {
         audit::SumDirectory,
         audit::SumFiles,
         recovery::HasStayedMounted,
+        recovery::GetRemovals,
         recovery::ListRemains,
         recovery::Mend,
         recovery::Repaired,

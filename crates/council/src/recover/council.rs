@@ -11,7 +11,7 @@ use baton_wire::{
     Life, NodeId,
     admin::CarryOn,
     map::{ClusterMap, DiskState, NodeInfo, Standing},
-    recovery::HasStayedMounted,
+    recovery::{GetRemovals, HasStayedMounted},
 };
 
 use super::{
@@ -138,20 +138,24 @@ impl Recovery<'_> {
 
     /// A removal is on most storage nodes' disks, so some survivor knows of it if half of those are left.
     /// Otherwise only a mount that has stayed up can show that it was not removed. That always goes for
-    /// transient ones, which no disk keeps up with.
+    /// transient ones, which no disk keeps up with. Any mount's word of a removal is taken, since a lie
+    /// lets nobody in.
     async fn hold_doubtful_workstations(&self, findings: &mut Findings) {
         let witnesses = findings.depositions.values().filter(|it| it.horizon.version > 0).count();
         let members = findings.horizon().nodes as usize - removed_nodes(&findings.estate.map).len();
-        let is_doubtful = |info: &NodeInfo| {
-            !info.stores
-                && info.standing != Standing::Removed
-                && (info.is_transient || 2 * witnesses < members)
-        };
-        let nodes = findings.estate.map.nodes.iter_mut();
-        let doubtful = Vec::from_iter(nodes.filter(|(_, info)| is_doubtful(info)));
-        let answers = self.ask_each(doubtful.iter().map(|it| *it.0), &HasStayedMounted).await;
-        for (node, info) in doubtful {
-            if answers.get(node) != Some(&true) {
+        let is_doubtful = |info: &NodeInfo| info.is_transient || 2 * witnesses < members;
+        let nodes = &mut findings.estate.map.nodes;
+        let is_listed = |info: &NodeInfo| !info.stores && info.standing != Standing::Removed;
+        let listed = nodes.iter().filter(|(_, info)| is_listed(info));
+        let doubtful = listed.clone().filter(|(_, info)| is_doubtful(info));
+        let (answers, removals) = futures::future::join(
+            self.ask_each(doubtful.map(|it| *it.0), &HasStayedMounted),
+            self.ask_each(listed.map(|it| *it.0), &GetRemovals),
+        )
+        .await;
+        let removed = BTreeSet::from_iter(removals.into_values().flatten());
+        for (node, info) in nodes.iter_mut().filter(|(_, info)| is_listed(info)) {
+            if removed.contains(node) || is_doubtful(info) && answers.get(node) != Some(&true) {
                 info.standing = Standing::Draining;
             }
         }

@@ -312,26 +312,52 @@ fn nodes_that_return_with_what_a_carry_on_gave_up_are_rebuilt() {
 }
 
 /// Nodes 0 to 2 save a file. After a blackout the first `old` of them have forgotten it, and the
-/// others are late. With a sixth node, their seats have gone by the time that they return.
+/// others are late. Gives its directory.
+async fn go_on_with_old_disks(cluster: &Cluster, old: u32) -> baton_wire::Ino {
+    let (world, mount) = (&cluster.world, cluster.mount(NodeId(2)));
+    let dir = mount.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+    mount.put(dir, &name("kept"), 0, text("kept")).await.unwrap();
+    world.sleep(5 * SECOND).await;
+    [3, 4].into_iter().for_each(|node| world.kill(NodeId(node)));
+    world.sleep(15 * SECOND).await;
+    let copies = Vec::from_iter((0..old).map(|node| world.snapshot(NodeId(node))));
+    mount.put(dir, &name("lost"), 0, text("lost")).await.unwrap();
+    cut_all_power(cluster);
+    (0..).zip(&copies).for_each(|(node, copy)| world.roll_back(NodeId(node), copy));
+    start(cluster, (0..old).chain(3..5));
+    if old == 1 {
+        cluster.carry_on(&[1, 2].map(NodeId)).await;
+    }
+    world.sleep(3 * MINUTE).await;
+    dir
+}
+
+fn expect_late_nodes_to_restore(old: u32) {
+    tell(0, 5, async |cluster| {
+        let dir = go_on_with_old_disks(cluster, old).await;
+        start(cluster, old..3);
+        cluster.world.sleep(MINUTE).await;
+        assert!(cluster.mount(NodeId(2)).lookup(dir, &name("lost")).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn two_old_disks_and_a_late_node_lose_nothing() {
+    expect_late_nodes_to_restore(2);
+}
+
+#[test]
+fn carrying_on_with_an_old_disk_loses_nothing() {
+    expect_late_nodes_to_restore(1);
+}
+
+/// With a sixth node, the late ones' seats have gone by the time that they return.
 #[test]
 fn a_late_node_lists_the_saved_files_that_the_cluster_went_on_without() {
     for (old, has_sixth) in [(2, false), (2, true), (1, false), (1, true)] {
         tell(0, 5, async |cluster| {
-            let (world, mount) = (&cluster.world, cluster.mount(NodeId(2)));
-            let dir = mount.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
-            mount.put(dir, &name("kept"), 0, text("kept")).await.unwrap();
-            world.sleep(5 * SECOND).await;
-            [3, 4].into_iter().for_each(|node| world.kill(NodeId(node)));
-            world.sleep(15 * SECOND).await;
-            let copies = Vec::from_iter((0..old).map(|node| world.snapshot(NodeId(node))));
-            mount.put(dir, &name("lost"), 0, text("lost")).await.unwrap();
-            cut_all_power(cluster);
-            (0..).zip(&copies).for_each(|(node, copy)| world.roll_back(NodeId(node), copy));
-            start(cluster, (0..old).chain(3..5));
-            if old == 1 {
-                cluster.carry_on(&[1, 2].map(NodeId)).await;
-            }
-            world.sleep(3 * MINUTE).await;
+            let world = &cluster.world;
+            go_on_with_old_disks(cluster, old).await;
             expect_service(cluster).await;
             if has_sixth {
                 cluster.add(Some("rack-5".into()));

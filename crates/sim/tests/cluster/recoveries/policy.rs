@@ -194,3 +194,36 @@ fn a_transient_mount_that_has_stayed_up_goes_on_after_a_recovery_from_a_stored_m
         assert_eq!(write_on(cluster, node).await, Some(Ok(())));
     });
 }
+
+/// Says whether a workstation can write that stayed mounted, and was drained while it was cut off.
+async fn drain_one_that_is_cut_off(cluster: &Cluster) -> bool {
+    let stolen = add_workstation(cluster, false).await;
+    let seats = nodes_of(&cluster.map().await.council);
+    cluster.world.isolate(&[stolen, seats[3], seats[4]]);
+    cluster.world.sleep(20 * SECOND).await;
+    drain(cluster, stolen).await;
+    cluster.world.sleep(2 * SECOND).await;
+    destroy(cluster, &seats[..3]);
+    cluster.world.heal();
+    if try_recover(cluster, &seats[..3]).await == Err(Refused::TooFewNodes) {
+        join(cluster).await;
+    }
+    recover(cluster, &seats[..3]).await;
+    cluster.world.sleep(3 * SECOND).await;
+    write_on(cluster, stolen).await == Some(Ok(()))
+}
+
+#[test]
+fn recovery_keeps_a_drain_that_only_another_workstation_had_heard_of() {
+    tell(0, 5, async |cluster| {
+        let witness = add_workstation(cluster, false).await;
+        assert!(!drain_one_that_is_cut_off(cluster).await);
+        assert_eq!(write_on(cluster, witness).await, Some(Ok(())));
+    });
+}
+
+/// An open bug: nothing that is left tells it from one that was not drained.
+#[test]
+fn recovery_keeps_a_drain_that_no_survivor_had_heard_of() {
+    tell(0, 5, async |cluster| assert!(!drain_one_that_is_cut_off(cluster).await));
+}
