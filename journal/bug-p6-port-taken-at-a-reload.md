@@ -22,3 +22,7 @@ The test is `packaging/tests/no-user-takes-the-port-between-two-daemons.test`, w
 **Still open for a port above 1023** at boot, after a stop, and without that service. `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail. Root can bind
 beside the user's listener, with `TCP_REPAIR`. That was tried in a small program: root got the next connection, but the user won them back by binding the socket to the interface, which
 ranks it higher. And accepted sockets stayed in repair mode. Killing whoever has the port could end an innocent service. A socket unit would cover a boot and a stop too, but would accept connections for a node that is not there. It was not built.
+
+**A holder that outlives the node was tried,** in the commit "Try holding the port with a process that outlives the node". On a cluster, a user's `bind` then failed after the node was killed, and the node started again.
+But after a stop root's plain `bind` failed too, as an older release's or any other service's would, and processes were left after `baton dev down`. It does nothing for a boot. It was removed.
+One that ends at a clean stop would cover only a crash outside the packaged service, and was not built.

@@ -40,15 +40,6 @@ pub async fn deposit(listener: Weak<TcpListener>, mut level: watch::Receiver<Lev
     }
 }
 
-/// Leaves a placeholder with a process that lasts as long as the node's data directory.
-pub fn hold(listener: &TcpListener, data_dir: &std::path::Path) -> io::Result<()> {
-    use std::{os::unix::process::CommandExt, process::Stdio};
-    let placeholder = std::os::fd::OwnedFd::from(placeholder_beside(listener)?);
-    let mut holder = Command::new("sh");
-    holder.args(["-c", "while [ -d \"$0\" ]; do sleep 1; done"]).arg(data_dir).process_group(0);
-    holder.stdin(placeholder).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(drop)
-}
-
 fn placeholder_beside(listener: &TcpListener) -> io::Result<TcpListener> {
     set_socket_reuseport(listener, true)?;
     let placeholder = bind_beside_placeholder(listener.local_addr()?)?;

@@ -53,10 +53,7 @@ pub fn occupy(
             true => {
                 port::bind_beside_placeholder(config.listen).and_then(|it| machine.listen_on(it))
             }
-            false => port::bind_beside_placeholder(config.listen).and_then(|it| {
-                port::hold(&it, &config.data_dir)?;
-                machine.listen_on(it)
-            }),
+            false => machine.listen(config.listen),
         };
         let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
         Ok((machine, listener, tenancy))
