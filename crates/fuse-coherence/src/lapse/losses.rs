@@ -14,7 +14,7 @@ use baton_wire::Ino;
 use rustix::fs::{MemfdFlags, memfd_create};
 use zerocopy::IntoBytes;
 
-use crate::{Caches, shared::kept::LOSSES};
+use crate::{Caches, Inode, shared::kept::LOSSES};
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -49,7 +49,10 @@ impl Caches {
         if loss.is_some() {
             let record = watch.kept(LOSSES).filter(|_| is_inherited);
             files.extend(record.and_then(|it| read_record(it).ok()).unwrap_or_default());
-            for (ino, inode) in self.inodes.borrow().iter().filter(|(_, it)| it.readers > 0) {
+            // An older release may hand no version over, and its jobs must not be killed for that.
+            let is_known =
+                |it: &Inode| it.readers > 0 && (!is_inherited || it.announced_version > 0);
+            for (ino, inode) in self.inodes.borrow().iter().filter(|(_, it)| is_known(it)) {
                 let content_version = inode.announced_version;
                 let file = AtLoss { content_version, is_inherited, is_unmapped: false };
                 files.entry(*ino).or_insert(file);
