@@ -21,7 +21,6 @@ use baton_wire::{
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
     snapshot::{AwaitSnapshot, ListChanged, ReadPast},
     timing::{HOLD, PULSE_EVERY},
-    token::{InUse, Purge, Push, Recall, RecallWrite, Refresh, YieldPages},
 };
 use futures::future::join_all;
 
@@ -31,6 +30,7 @@ use crate::{
     leader::{Leader, Surroundings},
     lost_changes::Witness,
     peer::{Finish, Inherit, Offer, Propose, Relayed, Resolve, Sight},
+    relays,
     replica::Replica,
     room::Room,
     state::ShardMachine,
@@ -222,18 +222,7 @@ impl ShardRole {
             let now = host.now();
             std::future::ready(fitness.is_fit(now) && (is_urgent || fitness.has_lasted(now)))
         });
-        relay::serve::<Sight>(&rpc);
-        relay::serve::<Propose>(&rpc);
-        relay::serve::<Finish>(&rpc);
-        relay::serve::<Resolve>(&rpc);
-        relay::serve::<Inherit>(&rpc);
-        relay::serve::<Recall>(&rpc);
-        relay::serve::<RecallWrite>(&rpc);
-        relay::serve::<Refresh>(&rpc);
-        relay::serve::<YieldPages>(&rpc);
-        relay::serve::<Push>(&rpc);
-        relay::serve::<Purge>(&rpc);
-        relay::serve::<InUse>(&rpc);
+        relays::serve(&rpc);
         relay::serve_for::<ReadPast>(&rpc, &[Role::Mount, Role::Admin]);
 
         self.around.rpc.serve(move |from, detour: Detour| {

@@ -37,6 +37,24 @@ fn lock_word(file: &File, offset: usize, kind: i32) {
     assert_eq!(outcome, 0, "{}", io::Error::last_os_error());
 }
 
+#[test]
+fn an_fsync_saves_the_stores_of_a_node_that_the_files_leader_cannot_reach() {
+    const MAPPER: usize = 5;
+    let cluster = Cluster::up_with(&["--mounts", "6"]);
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0; PAGE]).unwrap();
+    let file = updater(&path(MAPPER));
+    let mapping = Mapping::to_write(&file, PAGE);
+    mapping.store(0, 7);
+    cluster.sh(&format!(
+        r"leader=$(baton explain mnt/0/table | grep -Po '(led by|leader)\D*\K\d+')
+        baton dev cut . --from $leader --to {MAPPER}"
+    ));
+    let other = File::open(path(0)).unwrap();
+    crate::finishes(move || other.sync_all().unwrap());
+    assert_eq!(word_at(&path(1), 0), 7);
+}
+
 /// Two nodes each add one to a word, over and over, under a lock on that word.
 fn count(offsets: [usize; 2], syncs: bool) {
     const ROUNDS: u64 = 100;

@@ -21,6 +21,7 @@ use futures::future::join_all;
 use super::Leader;
 use crate::{
     peer::{Ballot, Fate, Finish, Propose, Resolve, Sight},
+    relays::Relayable,
     state::{
         change::{Ancestry, Order},
         draft::Stall,
@@ -310,7 +311,7 @@ impl Leader {
         patience: Duration,
     ) -> Result<T, Refusal>
     where
-        C: Call<Reply = Result<T, Refusal>> + Clone,
+        C: Call<Reply = Result<T, Refusal>> + Relayable,
     {
         let asking = async {
             let announced = || self.map.get().shards.get(&shard).and_then(|info| info.leader);

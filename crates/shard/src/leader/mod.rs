@@ -42,7 +42,7 @@ use std::{
 
 use baton_consensus::Group;
 use baton_host::{Host, Map, Signal, Time, race};
-use baton_rpc::{MapWatch, Rpc, relay::Routes};
+use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Ino, Level, NodeId, SessionId, ShardId,
     council::{Announce, FindStraggler},
@@ -63,6 +63,7 @@ use self::{
 use crate::{
     fitness::Fitness,
     peer::Ballot,
+    relays::Routes,
     state::{
         Command, Outcome, ShardMachine, change::Receipt, draft::Draft, intents::TxnId,
         records::Records,

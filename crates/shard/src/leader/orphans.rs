@@ -199,7 +199,7 @@ impl Leader {
         self.suspects.unseen.replace(inos.iter().copied().collect());
         let ask = async |session: SessionId| {
             let census = Census { session, shard: self.shard, inos: inos.clone() };
-            let open = self.rpc.call(session.node, &census, CENSUS_PATIENCE).await.ok()??;
+            let open = self.routes.call_within(session.node, &census, CENSUS_PATIENCE).await??;
             self.suspects.absentees.borrow_mut().note_in_use(session.node, &open);
             open.iter().for_each(|ino| self.note_holder(*ino, session.node));
             Some(open)

@@ -8,7 +8,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Signal, Time, race};
 use baton_wire::{
-    Call, Ino, Level, SessionId,
+    Ino, Level, SessionId,
     council::{AwaitRevoke, BeginRevoke, Revoke},
     shard::Refusal,
     timing::SEIZE_AFTER,
@@ -16,7 +16,10 @@ use baton_wire::{
 };
 
 use super::{Leader, tokens::Sender, waits::Waits};
-use crate::state::{Command, draft::Footprint, inode::Writer};
+use crate::{
+    relays::Relayable,
+    state::{Command, draft::Footprint, inode::Writer},
+};
 
 /// How long a mount may work on a recall before the council is asked to void its tokens.
 const WORKING_MAX: Duration = Duration::from_secs(3);
@@ -169,7 +172,7 @@ impl Leader {
     }
 
     /// Makes one attempt, and starts to revoke the session early if the council finds its node silent.
-    pub(super) async fn call_or_revoke<C: Call + Clone>(
+    pub(super) async fn call_or_revoke<C: Relayable>(
         self: &Rc<Self>,
         session: SessionId,
         serial: u64,

@@ -19,7 +19,7 @@ use std::{
 
 use baton_host::{Either, Set, Time, race};
 use baton_wire::{
-    Call, Ino, NodeId, SessionId,
+    Ino, NodeId, SessionId,
     fs::Attr,
     shard::Detail,
     token::{Progress, Purge, Recall, Refresh, Refreshed, Token},
@@ -27,6 +27,7 @@ use baton_wire::{
 use futures::future::join_all;
 
 use super::{Leader, Phase, recall::RETRY, waits::Waits};
+use crate::relays::Relayable;
 
 /// How often watchers are asked which files they have closed.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
@@ -306,7 +307,7 @@ impl Leader {
     pub(super) async fn ask_to_refresh(
         self: &Rc<Self>,
         session: SessionId,
-        request: &(impl Call<Reply = Refreshed> + Clone),
+        request: &impl Relayable<Reply = Refreshed>,
         serial: u64,
     ) -> Vec<Ino> {
         let voided = self.recalls.voided.until(|| self.is_void(session, serial));

@@ -214,3 +214,16 @@ fn no_write_token_is_seized_while_the_council_is_away() {
         assert_eq!(s.b.get(ino).await.unwrap(), b"kept");
     });
 }
+
+#[test]
+fn an_unlinked_file_is_freed_though_its_leader_cannot_reach_a_mount() {
+    play(async |s| {
+        let ino = s.quiet_file("scratch", text("old")).await;
+        let reader = s.b.open(ino, false).await.unwrap();
+        s.world.partition(&[A], &[s.leader_of(ino).await]);
+        s.c.remove(ROOT, &name("scratch"), false).await.unwrap();
+        s.b.close(reader).await.unwrap();
+        s.world.sleep(2 * MINUTE).await;
+        assert_eq!(s.c.stat(ino).await, Err(Errno::STALE));
+    });
+}
