@@ -25,10 +25,19 @@ An outside tester (a model) of this fix found that `syncfs` hung for good once t
 for the next. A new holder now starts at once (`syncfs_goes_on_after_the_holder_has_been_killed`).
 
 **Cost.** The first fault of a page that can be stored into waits for a barrier. In a development build on a busy machine, an `echo` into a new file that had to put one up took 5 to 10 ms, and 21 ms with the holder's start.
-The flusher also trips a barrier by itself, about every 30 s. The daemon then opens each file that has dirty pages. While it is stopped, `syncfs` waits for it, and so does `sync` on older kernels.
+The flusher also trips a barrier by itself, about every 30 s. While the daemon is stopped, `syncfs` waits for it, and so does `sync` on older kernels.
 By reading, a suspend can fail if the daemon is frozen while the flusher waits for it.
 
 **Tests.** `syncfs` in the `calls` suite, on 7.3 and on Debian's 6.1. `syncfs_saves_stores_into_a_mapping`, `each_syncfs_saves_the_stores_since_the_last` and `an_outage_that_no_syncfs_has_met_fails_none_afterwards` failed before.
+
+## The daemon's own opens
+
+To have a file written back, the daemon opened it: at a `syncfs`, at another node's `fsync`, and at each trip. That broke write leases and showed in `inotify`, which 0.3.0 had not done. A model found that by comparing the manuals.
+
+It now borrows the descriptor of the program that last faulted a page in. If there is none, it retrieves the pages and compares them with their twins (`fuse/src/ops/flusher.rs`).
+A retrieval cleans no page and copies all, so the `open` stays for over 16 MiB, and for a holder that waits for clean pages. It also stays before 6.16, where an earlier copy of a page could follow and undo a store.
+A descriptor of the daemon's own from the start would keep programs from getting a lease at all.
+`stores::syncfs_saves_a_store_and_leaves_its_page_and_its_programs_lease` and `saving_the_stores_of_a_closed_file_shows_no_open`, in `mappings`, failed before.
 
 ## What is left
 

@@ -49,7 +49,6 @@ The shortcut had stayed for the fault trials' sentry, which polled with `fsync` 
 A yield would have fetched the stores with no new message. But it drops the pages, and so [loses direct I/O](bug-k4-waiting-for-pins-before-a-yield.md).
 
 **Cost,** by counting requests. An `fsync` with nothing to commit and no read token takes one more. One of a file that another node has mapped for storing takes two more and that node's write-back, and waits out its lease if it is dead.
-The owner's daemon opens the file for that, which `inotify` shows and which breaks a write lease there.
 
 ## Writes that died with their node (L5+a)
 

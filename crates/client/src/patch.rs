@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use baton_wire::{
-    Errno,
+    Errno, Ino,
     fs::{CHUNK_MAX, Data, Extent, Strip},
 };
 use bytes::Bytes;
@@ -83,6 +83,13 @@ impl Client {
         }
         tracing::error!(ino = %file.ino, offset, "EIO: cannot read the bytes around a mapping's stores");
         Err(Errno::IO)
+    }
+
+    /// Waits for the patches that have begun so far. Each has queued for the file's turn at once.
+    pub async fn await_patches(&self, ino: Ino) {
+        if let Some(file) = self.file_if_open(ino) {
+            drop(file.turn.enter(1).await);
+        }
     }
 
     async fn commit_runs(

@@ -188,6 +188,11 @@ impl Barriers {
         self.losses_told.get() == self.client.losses().0
     }
 
+    /// Whether the holder has taken so long that pages must be cleaned for it, and not just saved.
+    pub fn is_throttled(&self) -> bool {
+        self.is_open_one(|it| !it.is_up && self.caches.host.now() - it.begun > WRITES_PATIENCE / 2)
+    }
+
     /// For a wind-down. True once there is neither a barrier nor a holder.
     pub fn dismiss(&self) -> bool {
         if let Some(open) = self.open.borrow_mut().as_mut() {

@@ -242,6 +242,7 @@ impl Filesystem {
                 caches.tidy();
                 filesystem.tend_witness().await;
                 filesystem.forget_held_pages();
+                filesystem.forget_mappers();
                 filesystem.forget_closed_paths();
                 filesystem.forget_followed_strays();
                 filesystem.refusals.sweep(caches.host.now());

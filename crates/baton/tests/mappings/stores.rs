@@ -161,6 +161,28 @@ fn setting_a_time_saves_a_store_and_leaves_its_page_and_its_programs_lease() {
 }
 
 #[test]
+fn syncfs_saves_a_store_and_leaves_its_page_and_its_programs_lease() {
+    assert!(is_kept_if_possible(save_under_a_lease(|file, _| rustix::fs::syncfs(file).unwrap())));
+}
+
+#[test]
+fn saving_the_stores_of_a_closed_file_shows_no_open() {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0; 8 * PAGE]).unwrap();
+    let mapping = Mapping::to_write(&updater(&path(0)), 8 * PAGE);
+    let watcher = inotify::init(CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&watcher, path(0), WatchFlags::OPEN).unwrap();
+    for (value, place) in [(7, 0), (8, 5 * PAGE)] {
+        mapping.store(place, value);
+        File::open(path(1)).unwrap().sync_all().unwrap();
+        assert_eq!(fs::read(path(2)).unwrap()[place], value as u8);
+    }
+    assert_eq!(rustix::io::read(&watcher, &mut [0; 256]), Err(rustix::io::Errno::AGAIN));
+}
+
+#[test]
 fn another_nodes_write_takes_a_stored_page_without_breaking_its_programs_lease() {
     assert!(!save_under_a_lease(|_, elsewhere| writer(elsewhere).write_all_at(b"x", 8).unwrap()));
 }

@@ -231,6 +231,11 @@ impl Caches {
         (self.twins.borrow().files.get(&ino).map_or(0, BTreeMap::len) * page_len()) as u64
     }
 
+    /// Their offsets.
+    pub fn storable_pages(&self, ino: Ino) -> Vec<u64> {
+        self.twins.borrow().files.get(&ino).into_iter().flat_map(BTreeMap::keys).copied().collect()
+    }
+
     /// Whether any page with these bytes is one of those.
     pub fn may_have_stores(&self, ino: Ino, bytes: Range<u64>) -> bool {
         let pages = bytes.start - bytes.start % page_len() as u64..bytes.end;

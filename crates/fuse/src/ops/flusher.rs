@@ -1,30 +1,40 @@
-//! Having a file's dirty pages written back through an `open` of our own.
+//! Having a file's stores saved for a call that has no descriptor of it here, or for a purge that is sending the pages
+//! one by one. Once a mapping has outlived a descriptor, each of those waits for its commit, so a large mapping would take minutes.
 //!
-//! That is for calls that have no descriptor of it here, and for a purge that is sending the pages one by one. Once a
-//! mapping has outlived a descriptor, each of those waits for its commit, so a large mapping would take minutes.
+//! An `open` of our own shows in `inotify`, and breaks a write lease. So it is the last resort, after borrowing the
+//! descriptor of the program that has the mapping, and after retrieving the pages.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     os::fd::{AsFd, AsRawFd, OwnedFd, RawFd},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use baton_fuse_proto::request::{Op, Request};
-use baton_fuse_sys::{borrow, gate::Gate};
+use baton_fuse_sys::{
+    borrow,
+    gate::Gate,
+    processes::{self, FileId},
+};
+use baton_host::Map;
 use baton_wire::Ino;
 use futures::channel::oneshot;
 use rustix::fs::{Mode, OFlags};
 
 use super::Filesystem;
 
-/// It takes an `open`, which `inotify` shows and which breaks a write lease. So short purges go without.
+/// Short purges are not hastened.
 const WRITE_BACKS_ALONE: u32 = 16;
+/// A retrieval copies clean pages too, and leaves the dirty ones dirty. So it is repeated each time.
+const RETRIEVED_MAX: u64 = 16 << 20;
 
 pub(super) struct Flusher {
     /// How many write-backs in a row have come during a purge.
     write_backs: Cell<u32>,
     turn: baton_host::Gate,
     threads: Openers,
+    /// The thread that last had a page of each file read that it could store into.
+    mappers: RefCell<Map<Ino, u32>>,
 }
 
 /// The threads that are in such an `open`.
@@ -53,6 +63,7 @@ impl Default for Flusher {
             write_backs: Cell::new(0),
             turn: baton_host::Gate::new(1),
             threads: Openers::default(),
+            mappers: RefCell::default(),
         }
     }
 }
@@ -60,39 +71,75 @@ impl Default for Flusher {
 impl Filesystem {
     /// Call it for each write-back that is to wait for its commit.
     pub(super) fn hasten_purge(&self, ino: Ino) {
-        let Flusher { write_backs, turn, threads } = &self.flusher;
+        let Flusher { write_backs, turn, .. } = &self.flusher;
         write_backs.update(|count| if self.caches.is_purging() { count + 1 } else { 0 });
         let is_long = write_backs.get() >= WRITE_BACKS_ALONE;
         let Some(turn) = turn.try_enter(1).filter(|_| is_long) else { return };
         write_backs.set(0);
-        let (caches, threads) = (self.caches.clone(), threads.clone());
+        let (caches, threads) = (self.caches.clone(), self.flusher.threads.clone());
+        let borrowed = self.write_back_by_borrowing(ino);
         self.host().spawn(async move {
-            let flush = caches.door.lend_file(ino, move |file| {
-                threads.open(file.as_raw_fd()).inspect(start_write_back);
-            });
-            flush.await;
+            if !borrowed.await {
+                let flush = caches.door.lend_file(ino, move |file| {
+                    threads.open(file.as_raw_fd()).inspect(start_write_back);
+                });
+                flush.await;
+            }
             drop(turn);
         });
     }
 
-    /// Waits for the write-backs. False if they could not be started, or one has failed.
-    pub(super) async fn write_back_by_opening(&self, ino: Ino) -> bool {
-        let (threads, (sender, is_saved)) = (self.flusher.threads.clone(), oneshot::channel());
+    pub(super) fn note_mapper(&self, request: &Request) {
+        self.flusher.mappers.borrow_mut().insert(request.ino, request.pid);
+    }
+
+    /// Call it regularly.
+    pub(super) fn forget_mappers(&self) {
+        self.flusher.mappers.borrow_mut().retain(|ino, _| self.caches.needs_twins(*ino));
+    }
+
+    /// It keeps the pages. False if it could not be done, or a write-back has failed.
+    pub(super) async fn collect_stores(&self, ino: Ino) -> bool {
         let Some(seen) = self.caches.door.peek(ino).await else { return false };
-        if self
-            .barriers
-            .flush_state
-            .get()
-            .is_some_and(|it| it.is_clean(seen.file.as_fd()).unwrap_or(false))
+        let state = self.barriers.flush_state.get();
+        if state.is_some_and(|it| it.is_clean(seen.file.as_fd()).unwrap_or(false))
+            || self.write_back_by_borrowing(ino).await
         {
             return true;
         }
+        // An older kernel may yet send a copy of a page from before the retrieval.
+        if self.caches.features.waits_for_write_backs()
+            && self.caches.owns_pages(ino)
+            && self.caches.storable_bytes(ino) <= RETRIEVED_MAX
+            && !self.barriers.is_throttled()
+        {
+            self.retrieve_pages(ino, self.caches.storable_pages(ino)).await;
+            // A write-back that is under way has made the twins seem saved already.
+            self.client.await_patches(ino).await;
+            return true;
+        }
+        let (threads, (sender, is_saved)) = (self.flusher.threads.clone(), oneshot::channel());
         drop(self.caches.borrowers.run(move |_| {
             let fd = seen.file.as_raw_fd();
             // SAFETY: that only names the descriptor, in the process's table.
             unsafe { borrow::write_back_through(move || threads.open(fd), || _ = sender.send(())) }
         }));
         is_saved.await.is_ok()
+    }
+
+    /// False also if the mapper has gone, or has closed the file.
+    fn write_back_by_borrowing(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
+        let file = FileId { connection: self.holders.connection, ino };
+        let (sender, is_saved) = oneshot::channel();
+        if let Some(&thread) = self.flusher.mappers.borrow().get(&ino) {
+            drop(self.caches.borrowers.run(move |_| {
+                let all = processes::process_of(thread).and_then(processes::descriptors);
+                if let Some(descriptor) = all.into_iter().flatten().find(|it| it.file == file) {
+                    borrow::write_back(descriptor, || _ = sender.send(()));
+                }
+            }));
+        }
+        async move { is_saved.await.is_ok() }
     }
 
     /// Serves such an `open`. It makes no handle, like the one that takes a call from the gate.

@@ -84,6 +84,10 @@ impl Filesystem {
     /// Call it once the kernel has written the file's dirty pages back.
     pub(super) async fn save_held_pages(&self, ino: Ino) {
         let Some(pages) = self.held_pages.files.borrow().get(&ino).cloned() else { return };
+        self.retrieve_pages(ino, pages).await;
+    }
+
+    pub(super) async fn retrieve_pages(&self, ino: Ino, pages: impl IntoIterator<Item = u64>) {
         let saves = stream::iter(pages).map(|offset| self.save_held_page(ino, offset));
         if let Err(cause) =
             Box::pin(saves.buffer_unordered(RETRIEVALS_MAX).try_collect::<()>()).await

@@ -105,7 +105,7 @@ impl Filesystem {
         let caches = &self.caches;
         let can_outwait =
             caches.features.waits_for_write_backs() || caches.write_backs.get().is_some();
-        let write_back = async { can_outwait && self.write_back_by_opening(ino).await };
+        let write_back = async { can_outwait && self.collect_stores(ino).await };
         self.write_back_or_purge(ino, write_back).await;
         self.save_held_pages(ino).await;
     }

@@ -136,6 +136,7 @@ impl Filesystem {
                 self.caches.bringing_bytes(ino, &bytes);
                 if self.caches.needs_twins(ino) {
                     self.barriers.filling_pages(request.pid);
+                    self.note_mapper(request);
                 }
                 self.caches.filling_pages(ino, pages, &parts);
                 self.note_debt(ino);
