@@ -33,6 +33,10 @@ pub enum Debt {
     ToSyncfsToo = 0,
     /// A `syncfs` has reported the loss.
     ToFsync = 1,
+    /// Both, if any of its pages has been stored into.
+    ForStores = 2,
+    /// Nobody: the purge at the mount's end has shown that none had.
+    Void = 3,
 }
 
 #[repr(C)]
@@ -92,6 +96,16 @@ impl Debts {
 
     pub fn strike_off(&mut self, ino: Ino) {
         self.record.iter_mut().for_each(|record| record.remove(ino));
+    }
+
+    /// For whoever ends a dead daemon's mount. The next daemon may have the record open already, so no slot is freed.
+    pub fn note_clean(&self, ino: Ino) {
+        if let Some(record) = &self.record
+            && let Some(slot) = record.slots.get(&ino)
+        {
+            let (debt, [from, to]) = (&record.slot(*slot).debt, [Debt::ForStores, Debt::Void]);
+            let _others_stand = debt.compare_exchange(from as u64, to as u64, SeqCst, SeqCst);
+        }
     }
 
     /// Writes the record anew if somebody has deleted it.
@@ -154,8 +168,9 @@ impl Record {
 
     fn files(&self) -> impl Iterator<Item = (Ino, Debt)> {
         self.slots.iter().map(|(ino, slot)| {
-            let is_to_fsync = self.slot(*slot).debt.load(SeqCst) == Debt::ToFsync as u64;
-            (*ino, if is_to_fsync { Debt::ToFsync } else { Debt::ToSyncfsToo })
+            let debt = self.slot(*slot).debt.load(SeqCst);
+            let lesser = [Debt::ToFsync, Debt::ForStores, Debt::Void];
+            (*ino, lesser.into_iter().find(|it| *it as u64 == debt).unwrap_or(Debt::ToSyncfsToo))
         })
     }
 

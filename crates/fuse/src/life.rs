@@ -279,6 +279,7 @@ impl Makings {
         self.link.attach(&caches);
         let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
+        mount.filesystem.list_losses();
         if !handover.is_after_crash {
             caches.host.level().learn(handover.level);
             caches.validate_ledger();
@@ -330,6 +331,9 @@ impl Makings {
         let Self { client, link, mountpoint, options, gate, debts, .. } = self;
         let stack = mount::connections_at(&mountpoint)?;
         let owner = options.owner(&mountpoint);
+        if caches.features.waits_for_write_backs() {
+            caches.watch.borrow().name_debts(owner.within(options.cluster));
+        }
         let holders = Holders::new(&stack, owner, connection.device());
         let gatekeeper = Gatekeeper::start(&caches, gate)?;
         let filesystem =

@@ -54,6 +54,8 @@ pub struct Table {
     pub is_spent: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.
     pub can_keep: AtomicU64,
+    /// The names of the list of debts, or 0 if no purge can show that a file had no stores.
+    pub debts: [AtomicU64; 2],
     /// The process id of the latest.
     pub supervisor: AtomicU64,
     /// The supervisor has dealt with every window that had ended by then.

@@ -140,6 +140,10 @@ impl Watch {
         self.kept.get(name)
     }
 
+    pub fn name_debts(&self, names: [u64; 2]) {
+        self.shared.table().debts.iter().zip(names).for_each(|(it, name)| it.store(name, SeqCst));
+    }
+
     pub fn window_moved(&self, until: Time) {
         self.shared.table().window_end.store(until.0, SeqCst);
     }

@@ -26,8 +26,10 @@ impl Filesystem {
     /// Call it only after the reply to a call that may have saved the file, or reported its loss.
     pub(super) fn review_debt(&self, ino: Ino) {
         self.caches.lower_stake_if_saved(ino);
-        if self.would_owe(ino).is_none() {
-            self.debts.borrow_mut().strike_off(ino);
+        match self.would_owe(ino) {
+            None => self.debts.borrow_mut().strike_off(ino),
+            Some(Debt::ForStores) => _ = self.note_debt(ino),
+            Some(_) => {}
         }
     }
 
@@ -35,6 +37,10 @@ impl Filesystem {
         self.debts.borrow_mut().mend();
         let listed = self.debts.borrow().files();
         listed.into_iter().for_each(|(ino, _)| self.review_debt(ino));
+        self.list_losses();
+    }
+
+    pub fn list_losses(&self) {
         self.client.untold_losses().into_iter().for_each(|ino| _ = self.note_debt(ino));
     }
 
@@ -57,7 +63,8 @@ impl Filesystem {
     /// For a new mount: whatever the last one has left on the list was lost with it.
     pub fn inherit_debts(&self) {
         self.losses_seen.set(Some(0));
-        let lost = self.debts.borrow().files();
+        let mut lost = self.debts.borrow().files();
+        lost.retain(|(_, debt)| *debt != Debt::Void);
         if lost.is_empty() {
             return;
         }
@@ -68,7 +75,10 @@ impl Filesystem {
         for (ino, debt) in lost {
             match debt {
                 Debt::ToFsync => self.client.owe_to_fsync(ino, Errno::IO),
-                Debt::ToSyncfsToo => self.client.note_loss(ino, Errno::IO),
+                _ => {
+                    self.client.note_loss(ino, Errno::IO);
+                    self.note_debt(ino);
+                }
             }
         }
         self.caches.review_stakes(&self.client);
@@ -103,6 +113,7 @@ impl Filesystem {
         let listed = self.debts.borrow().files();
         for (ino, _) in listed.into_iter().filter(|(ino, _)| self.may_have_stores(*ino)) {
             self.client.note_loss(ino, Errno::IO);
+            self.note_debt(ino);
         }
     }
 
@@ -113,13 +124,12 @@ impl Filesystem {
     }
 
     fn would_owe(&self, ino: Ino) -> Option<Debt> {
+        if !self.client.would_owe(ino) {
+            return self.may_have_stores(ino).then_some(Debt::ForStores);
+        }
         let is_unsaved = self.client.has_unsaved_writes(ino) || self.may_have_stores(ino);
         let is_seen = !is_unsaved && self.losses_seen.get() == Some(self.client.losses().0);
-        (is_unsaved || self.client.would_owe(ino)).then_some(if is_seen {
-            Debt::ToFsync
-        } else {
-            Debt::ToSyncfsToo
-        })
+        Some(if is_seen { Debt::ToFsync } else { Debt::ToSyncfsToo })
     }
 
     /// Only the kernel knows which pages have been stored into.

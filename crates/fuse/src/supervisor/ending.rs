@@ -17,14 +17,15 @@ use std::{
 use baton_fuse_coherence::shared::{now, table::Table};
 use baton_fuse_proto::request::{self, Op};
 use baton_fuse_sys::{call::Call, caller, connection::BUFFER_LEN, device::Device, gate::Gate};
-use baton_wire::Errno;
+use baton_host::Set;
+use baton_wire::{Errno, Ino};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno as OsError,
 };
 
 use super::{Warden, purger::Purger};
-use crate::barrier::Barriers;
+use crate::{barrier::Barriers, debts::Debts};
 
 /// A purge sticks for good at a page whose request the daemon had read, before Linux 6.9.
 const PURGE_LIMIT: Duration = Duration::from_secs(1);
@@ -50,7 +51,7 @@ pub fn wind_up(
         warden.fail_its_waiters(table);
         warden.gate().inspect(|gate| answer_waiters(gate, has_poisoned.load(SeqCst)));
     });
-    let _older_kernels_cannot = device.resend();
+    let (sees_all, mut written) = (device.resend().is_ok(), Set::default());
     let (mut buffer, give_up) = (vec![0; BUFFER_LEN], now() + LIMIT);
     while work.as_ref().is_ok_and(|work| !work.is_finished()) && now() < give_up {
         match rustix::io::read(&**device, &mut buffer[..])
@@ -63,7 +64,10 @@ pub fn wind_up(
             }
             Ok(Some((_, Op::Forget(_) | Op::Interrupt { .. })) | None) => {}
             Ok(Some((request, op))) if Barriers::is_trip(&request, &op) => {}
-            Ok(Some((request, _))) => device.fail(request.unique, Errno(libc::ENOTCONN)),
+            Ok(Some((request, op))) => {
+                written.extend(matches!(op, Op::Write(..)).then_some(request.ino));
+                device.fail(request.unique, Errno(libc::ENOTCONN));
+            }
             Err(OsError::AGAIN) => {
                 let _ = poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&LOOK_EVERY));
             }
@@ -72,7 +76,27 @@ pub fn wind_up(
             Err(_) => thread::sleep(Duration::from_millis(1)),
         }
     }
-    is_poisoned.load(SeqCst) && device.is_connected()
+    let is_purged = is_poisoned.load(SeqCst) && device.is_connected();
+    if is_purged && sees_all {
+        acquit_all_but(&written, table, device);
+    }
+    is_purged
+}
+
+/// Spares the files that were only read through a mapping an error at their next `fsync`.
+fn acquit_all_but(written: &Set<Ino>, table: &Table, device: &Device) {
+    // An attempt to keep the mount through a crash fails some write-backs, which have not been seen here.
+    let was_salvaged =
+        table.ledger.heading().is_some() && table.watched_until.load(SeqCst) == u64::MAX;
+    let names = table.debts.each_ref().map(|it| it.load(SeqCst));
+    if !was_salvaged
+        && names != [0; 2]
+        && let Ok(debts) = Debts::of(names)
+    {
+        // The next mount, which lists files anew, comes only after the end of this connection.
+        let clean = table.read_files().filter(|ino| !written.contains(ino));
+        clean.take_while(|_| device.is_connected()).for_each(|ino| debts.note_clean(ino));
+    }
 }
 
 /// A call that is let go asks for a poisoned file's pages, and fails like any other. But
