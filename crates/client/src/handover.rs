@@ -175,8 +175,8 @@ impl Client {
         }
         self.0.files.borrow_mut().last_handle = from.last_handle;
         self.0.files.borrow_mut().losses.untold = untold;
-        // The predecessor's last keep-alives may be old.
-        self.send_keep_alives();
+        // The predecessor's last keep-alives may be old. The kernel's files are known once tasks run.
+        self.spawn(|client| async move { client.send_keep_alives() });
 
         let Some(session) = from.session else { return };
         self.inherit_session(session);
