@@ -66,8 +66,18 @@ An outside tester (a model) of this fix found that a clean stop counted as a for
 
 **Cost.** A few bytes in each inode and view. The error also comes if the dead node had saved everything, and still had the file open.
 
-## What is left
+## Stripes, and a crash
 
 A node that has itself written to the file is not told. Its appender would otherwise get `EIO` for a record that is saved, and add it again, and promise 5 allows a healthy node no such error.
-So a job whose ranks each write a stripe must have each rank sync. `syncs::an_fsync_of_one_stripe_fails_if_another_has_died_with_its_node` is expected to fail.
-A reload keeps what is owed, but a crash of the daemon forgets the forfeits from before it.
+So one rank's `fsync` succeeded though another's stripe had died. Now there is nothing to tell it of: a mount that gets the write token of a watched file has the leader ask the others whether they have written (`Use::Buffer`).
+If one has, it gives the token back and commits each write. `syncs::an_fsync_of_one_stripe_fails_if_another_has_died_with_its_node` failed before.
+
+A crash of the daemon forgot the forfeits from before it. The ledger now has the count up to which each open file is owed nothing (`fsyncs::a_crash_keeps_what_is_owed_for_another_nodes_death` in `losses`).
+It is one count for all of a file's handles, so a crash can have a loss reported twice.
+
+**Cost.** Getting the token of a file that another node may have open takes one more request, and a message to each such node. While two nodes have written to a file and keep it open, each `write` is a commit, even if one is idle.
+
+## What is left
+
+A node is still not told if its first write came after the other's death, or if the lost writes were stores. `syncs::an_fsync_of_a_stripe_fails_if_an_earlier_one_had_died_with_its_node` is expected to fail.
+Asking who has the file open for writing, in place of who has written, would mend the first. That was not tried.

@@ -4,9 +4,10 @@
 //! `fsync` once on each handle that was open at the time. A later handle finds the file as it has been saved.
 //!
 //! A mount that has itself written to the file is not told. Its programs take an error for the loss of their own
-//! writes: an appender would add its record again.
+//! writes: an appender would add its record again. So other mounts buffer nothing for the file until that one has closed it.
 
-use baton_wire::{Errno, NodeId, token::Forfeits};
+use baton_host::Map;
+use baton_wire::{Errno, Ino, NodeId, token::Forfeits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -24,6 +25,13 @@ pub(crate) struct SeenForfeits {
     has_written: bool,
 }
 
+impl SeenForfeits {
+    /// What a crashed daemon's successor assumes, from [`Client::told_forfeits`].
+    pub(crate) fn after_crash(told: u32, may_have_written: bool) -> Self {
+        Self { count: Some(told), rises: 0, has_written: may_have_written }
+    }
+}
+
 impl File {
     /// A mount knows better than the shard what its own node has lost.
     pub(crate) fn note_forfeits(&self, Forfeits { count, last }: Forfeits, here: NodeId) {
@@ -32,6 +40,10 @@ impl File {
             let rises = seen.rises + u32::from(has_risen);
             SeenForfeits { count: seen.count.max(Some(count)), rises, ..seen }
         });
+    }
+
+    pub(crate) fn is_spared_forfeits(&self) -> bool {
+        self.handles.get() > 0 && self.forfeits.get().has_written
     }
 
     pub(crate) fn note_written(&self) {
@@ -52,6 +64,24 @@ impl Open {
 }
 
 impl Client {
+    /// For each open file that has had any, the count up to which no handle is owed one.
+    pub fn told_forfeits(&self) -> Map<Ino, u32> {
+        let (files, mut all) = (self.0.files.borrow(), Map::<Ino, u32>::default());
+        for (handle, seen, before) in files.forfeits() {
+            if let (Some(count @ 1..), Some(file)) = (seen.count, files.file_of(handle)) {
+                let told = count.saturating_sub(seen.rises - before);
+                all.entry(file.ino).and_modify(|it| *it = told.min(*it)).or_insert(told);
+            }
+        }
+        all
+    }
+
+    /// The same for a file that has just got its first handle.
+    pub fn forfeits_at_first_open(&self, ino: Ino) -> Option<u32> {
+        let file = self.file_if_open(ino).filter(|file| file.handles.get() == 1)?;
+        file.forfeits.get().count.filter(|count| *count > 0)
+    }
+
     /// An open that the cache serves is shown no count.
     pub(crate) fn note_cached_forfeits(&self, file: &File) {
         let cached = self.cached(file.ino, |inode| inode.forfeits);

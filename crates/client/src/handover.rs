@@ -67,12 +67,29 @@ impl Handover {
     pub fn after_crash(
         handles: Vec<OpenHandle>,
         lost: &Set<(Ino, Stake)>,
+        told_forfeits: &Map<Ino, u32>,
         last_handle: u64,
     ) -> Self {
         let written = lost.iter().filter(|(_, stake)| *stake == Stake::Writes);
         let losses = written.map(|(ino, _)| (*ino, Errno::IO)).collect();
-        Self { handles, losses, last_handle, ..Self::default() }
+        // With none, this may be written at a level that lacks the field.
+        let forfeits = match told_forfeits.is_empty() {
+            true => Vec::new(),
+            false => assume_forfeits(&handles, told_forfeits),
+        };
+        Self { handles, losses, last_handle, forfeits, ..Self::default() }
     }
+}
+
+fn assume_forfeits(
+    handles: &[OpenHandle],
+    told: &Map<Ino, u32>,
+) -> Vec<(Handle, SeenForfeits, u32)> {
+    let written = Set::from_iter(handles.iter().filter(|it| it.access.write).map(|it| it.ino));
+    let seen = |ino| {
+        SeenForfeits::after_crash(told.get(&ino).copied().unwrap_or(0), written.contains(&ino))
+    };
+    handles.iter().map(|it| (it.handle, seen(it.ino), 0)).collect()
 }
 
 impl Client {
@@ -152,7 +169,10 @@ impl Client {
 
     /// Call it straight after [`Self::start`], before any task has run: a census must not find
     /// the files closed.
-    pub fn take_over(&self, from: Handover) {
+    pub fn take_over(&self, mut from: Handover) {
+        if from.session.is_none() && from.forfeits.is_empty() {
+            from.forfeits = assume_forfeits(&from.handles, &Map::default());
+        }
         let untold = Map::from_iter(from.losses);
         for open in from.handles {
             let unseen = match &from.unseen_losses {

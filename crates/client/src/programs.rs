@@ -21,6 +21,10 @@ impl Client {
         if !self.session_is(session) {
             return Refreshed::NotMine;
         }
+        if what == Use::Buffer {
+            let has_written = self.file_if_open(ino).is_some_and(|file| file.is_spared_forfeits());
+            return Refreshed::Done { open: Vec::from_iter(has_written.then_some(ino)) };
+        }
         match self.0.host.timeout(ANSWER_WITHIN, self.0.kernel.is_in_use(ino, what)).await {
             Ok(is_in_use) => Refreshed::Done { open: Vec::from_iter(is_in_use.then_some(ino)) },
             Err(_) => Refreshed::Working,

@@ -7,6 +7,7 @@ use baton_wire::{
     Errno, Ino, SessionId,
     fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, INLINE_MAX, Strip, Times},
     shard::{Answer, Change, Detail},
+    token::Use,
 };
 use bytes::Bytes;
 
@@ -16,7 +17,7 @@ use crate::{
     dating::Dater,
     files::{File, Open},
     patience::Patience,
-    request::{attr_of, unexpected},
+    request::{attr_of, unexpected, view_of},
     room::Source,
     runs::Runs,
 };
@@ -287,6 +288,14 @@ impl Client {
                     Dater::new(&self.0.host, &answer, &attr),
                 );
                 self.hear_allowance(file, &answer);
+                // From here on, another mount's first write takes the token from us.
+                if view_of(&answer, file.ino)?.is_watched
+                    && Box::pin(self.check_use(file.ino, Use::Buffer)).await.is_err()
+                {
+                    file.contended_until.set(self.0.host.now() + CONTENDED_FOR);
+                    self.give_back(file);
+                    return Ok(false);
+                }
                 Ok(true)
             }
             Ok(Detail::Acquired(None)) => {

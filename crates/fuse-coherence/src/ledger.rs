@@ -81,7 +81,25 @@ impl Caches {
 
     pub fn enter_new_handle(&self, handle: u64, ino: Ino, file: OpenFile, opened_by: u64) {
         let entry = Entry::Handle { handle, ino, file, opened_by };
-        self.watch.borrow_mut().with_ledger(|ledger, pages| ledger.put(pages, entry));
+        let told = self.client.forfeits_at_first_open(ino);
+        self.watch.borrow_mut().with_ledger(|ledger, pages| {
+            told.inspect(|&told| ledger.put(pages, Entry::Forfeits { ino, told }));
+            ledger.put(pages, entry);
+        });
+    }
+
+    /// An entry that is old only has a loss reported again.
+    fn enter_forfeits(&self) {
+        self.watch.borrow_mut().with_ledger(|ledger, pages| {
+            for (ino, told) in self.client.told_forfeits() {
+                ledger.put(pages, Entry::Forfeits { ino, told });
+            }
+        });
+    }
+
+    pub(crate) fn erase_forfeits(&self, ino: Ino) {
+        let entry = Entry::Forfeits { ino, told: 0 };
+        self.watch.borrow_mut().with_ledger(|ledger, pages| ledger.erase(pages, entry));
     }
 
     /// Call it with no await between the client's taking the write or the lock and this.
@@ -127,6 +145,7 @@ impl Caches {
 
     /// Lowers the stakes of the files whose writes have been saved, or whose locks have gone.
     pub fn review_stakes(&self, client: &Client) {
+        self.enter_forfeits();
         self.watch.borrow_mut().with_ledger(|ledger, pages| {
             let (mut now, mut stakes) = (client.stakes(), self.stakes.borrow_mut());
             now.extend(self.kept_at_stake.borrow().iter().map(|ino| (*ino, Stake::Writes)));

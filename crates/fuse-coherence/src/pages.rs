@@ -562,6 +562,7 @@ impl Caches {
         if self.with_inode(ino, |inode| inode.handles > 0) != Some(true) {
             self.forget_doubt(ino);
             self.forget_leases(ino);
+            self.erase_forfeits(ino);
         }
     }
 }

@@ -97,6 +97,11 @@ pub fn salvage(
         _ => None,
     };
     let late_callers = Vec::from_iter(entries.iter().filter_map(late_caller));
+    let told = |entry: &Entry| match *entry {
+        Entry::Forfeits { ino, told } => Some((ino, told)),
+        _ => None,
+    };
+    let forfeits = Map::from_iter(entries.iter().filter_map(told));
     let absences = pages.absences.places();
     Ok(Some(Handover {
         features,
@@ -112,10 +117,12 @@ pub fn salvage(
             listings: Listings::after_crash(unused_number),
             lock_ranges: Map::default(),
         },
-        client: baton_client::Handover::after_crash(handles, &stakes, unused_number),
+        client: baton_client::Handover::after_crash(handles, &stakes, &forfeits, unused_number),
         requests,
         is_after_crash: true,
-        level: if late_callers.is_empty() && absences.is_empty() {
+        level: if !forfeits.is_empty() {
+            baton_wire::token::Forfeits::LEVEL
+        } else if late_callers.is_empty() && absences.is_empty() {
             baton_wire::Level::FIRST
         } else {
             baton_wire::Level(7)

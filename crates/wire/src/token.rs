@@ -119,11 +119,13 @@ pub struct Purge {
 }
 call!(305, Mount, Purge => Refreshed);
 
-/// The two uses of a file that exclude each other.
+/// The uses of a file that exclude [another](Use::other) on other mounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Use {
     Run,
     Write,
+    /// Having written to it since it was opened. No other mount may then buffer writes to it.
+    Buffer,
 }
 
 impl Use {
@@ -131,7 +133,11 @@ impl Use {
     pub const LEVEL: crate::Level = crate::Level(8);
 
     pub fn other(self) -> Self {
-        if self == Self::Run { Self::Write } else { Self::Run }
+        match self {
+            Self::Run => Self::Write,
+            Self::Write => Self::Run,
+            Self::Buffer => self,
+        }
     }
 }
 

@@ -156,3 +156,25 @@ fn nothing_is_owed_for_a_file_that_was_only_read_through_a_mapping() {
     farm.run("baton dev restart . 0");
     assert_eq!(two_fsyncs(&reader(&farm, "db")), SUCCEEDS);
 }
+
+/// The second loss finds the first on record, and that has been reported.
+#[test]
+fn a_crash_keeps_what_is_owed_for_another_nodes_death() {
+    let farm = Fault::Crash.farm();
+    farm.run("touch mnt/1/log mnt/1/told");
+    let [log, told] = ["log", "told"].map(|name| reader(&farm, name));
+    for names in [&["log", "told"][..], &["log"]] {
+        let write = |name| {
+            let mut file = File::options().write(true).open(farm.mount(1).join(name)).unwrap();
+            file.write_all(b"lost").unwrap();
+            file
+        };
+        let _writers = Vec::from_iter(names.iter().map(write));
+        farm.run("baton dev restart . 1; cat mnt/0/log mnt/0/told");
+        // A crash soon after another would end the mount.
+        farm.run("baton dev reload . 0");
+        Fault::Crash.strike(&farm);
+        assert_eq!(two_fsyncs(&log), FAILS_ONCE);
+        assert_eq!(two_fsyncs(&told), if names.len() == 2 { FAILS_ONCE } else { SUCCEEDS });
+    }
+}

@@ -31,6 +31,7 @@ const IN_HAND: u64 = 6;
 const LOCKS: u64 = 7;
 const FENCE: u64 = 16;
 const SENT_BACK: u64 = 20;
+const FORFEITS: u64 = 27;
 /// A tag's upper part holds an inode's kind, or a request's number.
 const KIND_SHIFT: u32 = 8;
 
@@ -64,6 +65,11 @@ pub enum Entry {
         ino: Ino,
         version: u64,
     },
+    /// No handle of an open file is owed an error for so many of its forfeits. With no entry it is 0.
+    Forfeits {
+        ino: Ino,
+        told: u32,
+    },
     /// The thread has been given `ESTALE`, and the kernel may not hide another from it.
     SentBack {
         thread: u32,
@@ -90,6 +96,7 @@ impl Entry {
             Self::Stake { ino, stake: Stake::Locks } => [LOCKS, ino.0, 0, 0],
             Self::Stake { ino, stake: Stake::Fence } => [FENCE, ino.0, 0, 0],
             Self::Announced { ino, version } => [ANNOUNCED, ino.0, version, 0],
+            Self::Forfeits { ino, told } => [FORFEITS, ino.0, told.into(), 0],
             Self::SentBack { thread } => [SENT_BACK, thread.into(), 0, 0],
             Self::InHand { thread, dir } => [IN_HAND, thread.into(), dir.0, 0],
         }
@@ -112,6 +119,7 @@ impl Entry {
             LOCKS => Self::Stake { ino: Ino(key), stake: Stake::Locks },
             FENCE => Self::Stake { ino: Ino(key), stake: Stake::Fence },
             ANNOUNCED => Self::Announced { ino: Ino(key), version: first },
+            FORFEITS => Self::Forfeits { ino: Ino(key), told: first as u32 },
             SENT_BACK => Self::SentBack { thread: key as u32 },
             IN_HAND => Self::InHand { thread: key as u32, dir: Node(first) },
             _ => return None,

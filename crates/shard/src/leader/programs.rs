@@ -52,7 +52,7 @@ impl Leader {
         match what {
             Use::Run if self.is_cleared(ino).await? => return Ok(Ok(Detail::Done)),
             // That round may have found a writer that had gone before this call began.
-            Use::Run => {}
+            Use::Run | Use::Buffer => {}
             Use::Write => self.programs.end_clearance(ino),
         }
         let round = self.clone().is_in_use(ino, what.other(), Some(session));

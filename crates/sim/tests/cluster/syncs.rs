@@ -189,10 +189,11 @@ fn sync_past_an_unfinished_call(is_watcher: bool) {
 #[test]
 fn a_write_token_that_has_been_seized_unheard_vouches_for_nothing() {
     play(async |s| {
-        let ino = s.quiet_file("f", text("")).await;
+        let ino = s.quiet_file("f", text("old")).await;
         let stale = s.a.open(ino, true).await.unwrap();
-        s.a.write(ino, stale, 0, text("old")).await.unwrap();
+        // Had it written, the other would buffer nothing.
         s.a.sync(stale).await.unwrap();
+        s.a.hold_for_good(ino).await.unwrap();
         drop_recalls_to_a(s);
         s.b.get(ino).await.unwrap();
         let writer = s.b.open(ino, true).await.unwrap();
@@ -279,6 +280,18 @@ fn the_death_of_a_writer_that_had_closed_the_file_fails_no_fsync() {
 }
 
 /// An open bug.
+#[test]
+fn an_fsync_of_a_stripe_fails_if_an_earlier_one_had_died_with_its_node() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let ours = s.b.open(ino, true).await.unwrap();
+        leave_in_buffer(s, &s.a, ino).await;
+        s.world.kill(A);
+        s.b.write(ino, ours, 1 << 20, text("b")).await.unwrap();
+        assert!(s.b.sync(ours).await.is_err() || s.c.get(ino).await.unwrap().starts_with(&big(1)));
+    });
+}
+
 #[test]
 fn an_fsync_of_one_stripe_fails_if_another_has_died_with_its_node() {
     play(async |s| {
