@@ -184,6 +184,33 @@ for call in calls:
 }
 
 #[test]
+fn a_bind_mount_of_the_snapshots_and_their_open_files_outlast_reloads() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(
+        r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/4/node.toml
+        baton dev reload . 4; echo a > mnt/0/a; echo b > mnt/0/b; baton snapshot create good
+        mkdir view; mount --bind past view; trap 'umount -il view' EXIT
+        exec 3<view/good/a
+        baton dev reload . 4 && baton dev reload . 4 &
+        while kill -0 $!; do [ $(cat view/good/b) = b ]; done
+        wait $!; [ $(cat <&3) = a ]; [ $(cat view/good/b) = b ]"#,
+    );
+}
+
+#[test]
+fn a_node_that_is_cut_off_serves_nothing_of_a_snapshot_that_has_been_deleted() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(
+        r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/4/node.toml
+        baton dev reload . 4; echo secret > mnt/0/scene; baton snapshot create leak
+        exec 3<past/leak/scene; cat past/leak/scene
+        baton dev isolate . 4; baton snapshot delete leak
+        SECONDS=0
+        while grep secret /dev/fd/3; do ((SECONDS < 15)); sleep 0.1; done"#,
+    );
+}
+
+#[test]
 fn no_call_is_told_during_a_reload_that_a_snapshot_does_not_exist() {
     let cluster = Cluster::up();
     Studio(&cluster).sh(

@@ -83,7 +83,7 @@ pub fn mount_snapshots(path: &Path, restrictions: Restrictions) -> io::Result<De
         let (device, mount) = mount_nowhere(SNAPSHOTS_TYPE, restrictions.and_read_only())?;
         attach(mount, path, MoveMountFlags::MOVE_MOUNT_BENEATH).map(|()| device)
     };
-    if type_at(path)?.as_deref() == Some(SNAPSHOTS_TYPE)
+    if has_snapshots(path)?
         && let Ok(device) = slip_beneath()
     {
         return detach(path).and_then(|()| nonblocking(device));
@@ -94,6 +94,10 @@ pub fn mount_snapshots(path: &Path, restrictions: Restrictions) -> io::Result<De
     }
     let mount = if geteuid().is_root() { mount_on_top } else { mount_by_helper };
     nonblocking(mount(path, SNAPSHOTS_TYPE, restrictions.and_read_only())?)
+}
+
+pub fn has_snapshots(path: &Path) -> io::Result<bool> {
+    Ok(type_at(path)?.as_deref() == Some(SNAPSHOTS_TYPE))
 }
 
 /// It is no error if there are none.

@@ -129,5 +129,6 @@ pub fn salvage(
         },
         late_callers,
         absences,
+        snapshots: None,
     }))
 }

@@ -75,6 +75,8 @@ pub struct Handover {
     /// The lasting absences that a crashed daemon could not take back.
     #[serde(with = "Since::<7>")]
     pub absences: Vec<(Node, Name)>,
+    #[serde(with = "Since::<8>")]
+    pub snapshots: Option<crate::snapshots::Handover>,
 }
 
 impl Handover {

@@ -127,7 +127,12 @@ pub async fn serve(
     let Options { only_inherit, on_mounted, .. } = options;
     let (snapshots, restrictions) = (options.snapshots.take(), options.restrictions);
     let deposited = std::mem::take(&mut options.deposited);
-    let inherited = supervisor::inherit(&options.supervisor, &mountpoint, deposited)?;
+    let mut inherited = supervisor::inherit(&options.supervisor, &mountpoint, deposited)?;
+    let last_snapshots = inherited.as_mut().and_then(|it| {
+        let connection = it.kept.copy_of(kept::SNAPSHOTS).ok();
+        it.kept.set(kept::SNAPSHOTS, None);
+        it.handover.snapshots.take().zip(connection)
+    });
     // The machine may have no fanotify group to spare, which must not cost it a mount that has one.
     let has_gate = inherited.as_ref().is_some_and(|it| it.kept.get(kept::GATE).is_some());
     let gate = if has_gate { None } else { new_gate(options.is_trial)? };
@@ -145,9 +150,13 @@ pub async fn serve(
             Either::Right(done) => halt(done, Ok(())),
         },
     };
-    let snapshots = match snapshots {
-        Some(path) => show_snapshots(&mount.client, &path, restrictions).await,
-        None => None,
+    let client = &mount.client;
+    let taken_over = snapshots.as_deref().zip(last_snapshots).and_then(|(path, last)| {
+        SnapshotMount::take_over(client.snapshot_reader(), path, last, client.files_max())
+    });
+    let snapshots = match (taken_over, snapshots) {
+        (None, Some(path)) => show_snapshots(client, &path, restrictions).await,
+        (taken_over, _) => taken_over,
     };
     on_mounted();
     mount.obey(orders, snapshots).await
@@ -383,17 +392,19 @@ impl Mount {
                     return unmounted;
                 }
                 Either::Right(Order::Ping(done)) => drop(done.send(Ok(()))),
-                Either::Right(Order::HandOver(done)) => match self.hand_over().await {
-                    Ok(()) => {
-                        // Until the successor replaces it, a dead mount gives errors where the bare directory would seem empty.
-                        std::mem::forget(snapshots.take());
-                        break done;
+                Either::Right(Order::HandOver(done)) => {
+                    match self.hand_over(snapshots.as_ref()).await {
+                        Ok(()) => {
+                            // Even if it was not handed over: a dead mount gives errors where the bare directory would seem empty.
+                            std::mem::forget(snapshots.take());
+                            break done;
+                        }
+                        Err(error) => {
+                            self.session.carry_on();
+                            let _ = done.send(Err(error));
+                        }
                     }
-                    Err(error) => {
-                        self.session.carry_on();
-                        let _ = done.send(Err(error));
-                    }
-                },
+                }
                 Either::Right(Order::ExpectStop(done)) => {
                     is_stopping.set(true);
                     let _ = done.send(Ok(()));
@@ -415,11 +426,14 @@ impl Mount {
         halt(done, outcome)
     }
 
-    async fn hand_over(&mut self) -> io::Result<()> {
+    async fn hand_over(&mut self, snapshots: Option<&SnapshotMount>) -> io::Result<()> {
         self.await_supervisor().await?;
         self.save_births().await;
         self.session.wind_down(HANDOVER_LIMIT).await?;
         // Nothing is awaited from here on.
+        let level = self.caches.host.level().get();
+        let (snapshots, connection) =
+            snapshots.filter(|_| level >= Level(8)).and_then(SnapshotMount::hand_over).unzip();
         let handover = Handover {
             features: self.caches.features,
             caches: self.caches.hand_over(),
@@ -429,9 +443,14 @@ impl Mount {
             is_after_crash: false,
             late_callers: Vec::new(),
             absences: Vec::new(),
-            level: self.caches.host.level().get(),
+            snapshots,
+            level,
         };
-        self.caches.watch.borrow_mut().leave_behind(&handover.encode())
+        let mut watch = self.caches.watch.borrow_mut();
+        watch.keep_for_handover(kept::SNAPSHOTS, connection);
+        watch
+            .leave_behind(&handover.encode())
+            .inspect_err(|_| watch.keep_for_handover(kept::SNAPSHOTS, None))
     }
 
     /// The successor can then tell all the programs that were started before this order.

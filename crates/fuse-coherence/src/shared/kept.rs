@@ -28,6 +28,8 @@ pub const LOSSES: &str = "losses";
 pub const OFFER: &str = "offer";
 /// That process, which a daemon must reap if it has come by `exec`. The service manager has no copy.
 pub const SENTRY: &str = "sentry";
+/// The connection of the snapshots' mount, during a handover.
+pub const SNAPSHOTS: &str = "snapshots";
 
 /// The unit's `FileDescriptorStoreMax` is the same.
 const KEPT_MAX: usize = 32;

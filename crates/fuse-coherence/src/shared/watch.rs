@@ -132,6 +132,11 @@ impl Watch {
     /// the same mount finds it with [`Self::kept`].
     pub fn keep(&mut self, name: &str, fd: Option<OwnedFd>) {
         Kept::deposit(name, fd.as_ref().map(AsFd::as_fd));
+        self.keep_for_handover(name, fd);
+    }
+
+    /// The same for one that must not outlive the supervisor.
+    pub fn keep_for_handover(&mut self, name: &str, fd: Option<OwnedFd>) {
         self.kept.set(name, fd);
         self.process.iter().chain(&self.sentry).for_each(|it| it.tell(&self.kept));
     }

@@ -6,6 +6,7 @@ use baton_fuse_proto::request::Node;
 use baton_host::Map;
 use baton_snapshot::Frozen;
 use baton_wire::Ino;
+use serde::{Deserialize, Serialize};
 
 pub const TOP: Node = Node(Ino::ROOT.0);
 /// The most in one message to the kernel.
@@ -21,13 +22,37 @@ pub struct Nodes {
     hand: u64,
 }
 
+/// What the next daemon must know of them.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct SnapshotNodes {
+    /// Each node's snapshot, inode and lookups.
+    known: Vec<(Node, u64, Ino, u64)>,
+    given: u64,
+}
+
 impl Nodes {
+    pub fn hand_over(&self) -> SnapshotNodes {
+        let known = self
+            .known
+            .iter()
+            .map(|(node, (it, lookups))| (Node(*node), it.snapshot, it.ino, *lookups));
+        SnapshotNodes { known: known.collect(), given: self.given }
+    }
+
+    pub fn take_over(&mut self, from: SnapshotNodes) {
+        self.given = from.given;
+        for (node, snapshot, ino, lookups) in from.known {
+            self.known.insert(node.0, (Frozen { snapshot, ino }, lookups));
+            self.numbers.insert(Frozen { snapshot, ino }, node);
+        }
+    }
+
     pub fn get(&self, node: Node) -> Option<Frozen> {
         self.known.get(&node.0).map(|(inode, _)| *inode)
     }
 
-    pub fn of(&self, snapshots: &[u64]) -> Vec<Node> {
-        let theirs = self.numbers.iter().filter(|(inode, _)| snapshots.contains(&inode.snapshot));
+    pub fn of(&self, is_wanted: impl Fn(u64) -> bool) -> Vec<Node> {
+        let theirs = self.numbers.iter().filter(|(inode, _)| is_wanted(inode.snapshot));
         theirs.map(|(_, node)| *node).collect()
     }
 

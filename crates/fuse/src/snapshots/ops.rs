@@ -18,12 +18,15 @@ use baton_wire::{
     Errno,
     fs::{Attr, Kind, NAME_MAX},
     snapshot::{Part, Past},
-    timing::PATIENCE,
+    timing::{PATIENCE, WINDOW},
 };
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{Immutable, IntoBytes};
 
-use super::nodes::{Nodes, TOP};
+use super::{
+    deletions::Traffic,
+    nodes::{Nodes, TOP},
+};
 
 /// Anything would be right, since a deleted snapshot is [purged](super::deletions).
 const LIFETIME: Duration = Duration::from_secs(3600);
@@ -43,9 +46,10 @@ pub struct Server {
     reader: Reader,
     only: Option<u64>,
     device: Arc<Device>,
-    nodes: RefCell<Nodes>,
+    pub nodes: RefCell<Nodes>,
     /// The last page of some open directories, each with the cookie that it was asked for from.
     listings: RefCell<Map<u64, (u64, Rc<Past>)>>,
+    pub traffic: Traffic,
     files_max: usize,
     pruner: Pool,
     pruned_at: Cell<Time>,
@@ -63,9 +67,9 @@ struct Row<'a> {
 
 impl Server {
     pub fn new(reader: Reader, only: Option<u64>, device: Arc<Device>, files_max: usize) -> Self {
-        let (nodes, listings, pruned_at) = Default::default();
+        let (nodes, listings, traffic, pruned_at) = Default::default();
         let pruner = Pool::at_most(1, "fuse-prune", device.clone());
-        Self { reader, only, device, nodes, listings, files_max, pruner, pruned_at }
+        Self { reader, only, device, nodes, listings, traffic, files_max, pruner, pruned_at }
     }
 
     /// The kernel would keep every file that it has seen until it ran short of memory, and so would we.
@@ -95,7 +99,13 @@ impl Server {
             op => {
                 let server = self.clone();
                 self.reader.host().spawn(async move {
-                    match server.answer(&request, op).await {
+                    let (is_read, host) = (matches!(op, Op::Read(_)), server.reader.host());
+                    let answer = server.answer(&request, op);
+                    let answer = match is_read {
+                        true => server.traffic.read(host, request.node, answer).await,
+                        false => answer.await,
+                    };
+                    match answer {
                         Ok(body) => server.device.reply(request.unique, &body),
                         Err(error) => server.device.fail(request.unique, error),
                     }
@@ -105,10 +115,16 @@ impl Server {
     }
 
     /// What the kernel may have cached of these snapshots.
-    pub fn nodes_of(&self, snapshots: &[u64]) -> Vec<Node> {
-        let mut nodes = self.nodes.borrow().of(snapshots);
-        nodes.extend(self.only.filter(|it| snapshots.contains(it)).map(|_| TOP));
+    pub fn nodes_of(&self, is_wanted: impl Fn(u64) -> bool) -> Vec<Node> {
+        let mut nodes = self.nodes.borrow().of(&is_wanted);
+        nodes.extend(self.only.filter(|it| is_wanted(*it)).map(|_| TOP));
         nodes
+    }
+
+    /// If so, any snapshot may have been deleted. A command's mount has no renewals to go by.
+    pub fn is_out_of_touch(&self) -> bool {
+        let since = Time(self.reader.host().now().0.saturating_sub(WINDOW.as_nanos() as u64));
+        self.only.is_none() && !self.reader.map().has_heard_since(since)
     }
 
     async fn answer(&self, request: &Request, op: Op) -> Reply {
@@ -159,7 +175,7 @@ impl Server {
             }
             Op::Lookup(name) => {
                 let name = str::from_utf8(&name.0).map_err(|_| Errno::NOENT)?;
-                if !self.reader.map().is_cut_off() {
+                if !self.is_out_of_touch() {
                     match self.look_up_snapshot(name).await {
                         Err(Errno::NOENT | Errno::STALE) => {}
                         found => return found,
@@ -187,6 +203,9 @@ impl Server {
     /// The check comes last, so that no answer reaches the kernel after the snapshot's purge.
     async fn answer_for(&self, inode: Frozen, request: &Request, op: Op) -> Reply {
         let body = self.read_for(inode, request, op).await?;
+        if self.is_out_of_touch() {
+            self.await_news().await?;
+        }
         let is_kept = self.reader.map().get().snapshots.contains_key(&inode.snapshot);
         if is_kept { Ok(body) } else { Err(Errno::STALE) }
     }
