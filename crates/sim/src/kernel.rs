@@ -45,6 +45,8 @@ struct State {
     stuck_refreshes: Option<Rc<Cell<usize>>>,
     are_recalls_stuck: bool,
     pushes_take: Duration,
+    /// As by `O_PATH`.
+    held: Vec<Ino>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +62,17 @@ impl KernelCache {
 
     pub fn stall_refreshes(&self) -> Rc<Cell<usize>> {
         self.state.borrow_mut().stuck_refreshes.get_or_insert_default().clone()
+    }
+
+    pub fn hold(&self, ino: Ino) {
+        self.state.borrow_mut().held.push(ino);
+    }
+
+    /// A real daemon's client takes over before it can reach the kernel's inodes.
+    pub fn out_of_reach(&self, work: impl FnOnce()) {
+        let held = std::mem::take(&mut self.state.borrow_mut().held);
+        work();
+        self.state.borrow_mut().held = held;
     }
 
     pub fn delay_pushes(&self, by: Duration) {
@@ -176,6 +189,15 @@ impl KernelCache {
 }
 
 impl baton_client::Kernel for KernelCache {
+    fn files(&self) -> Vec<Ino> {
+        self.state.borrow().held.clone()
+    }
+
+    fn let_go(&self, mut inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
+        inos.retain(|ino| self.state.borrow().held.contains(ino));
+        Box::pin(std::future::ready(inos))
+    }
+
     /// There are no pages in this model.
     fn refresh(&self, _: Ino) -> LocalBoxFuture<'static, Result<(), baton_wire::Errno>> {
         let Some(stuck) = self.state.borrow().stuck_refreshes.clone() else {

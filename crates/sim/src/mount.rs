@@ -153,6 +153,11 @@ impl Mount {
         self.kernel.stall_refreshes()
     }
 
+    /// The kernel keeps the inode from now on, with no handle.
+    pub fn hold_by_path(&self, ino: Ino) {
+        self.kernel.hold(ino);
+    }
+
     /// From now on the kernel gives back no name or attribute before its lifetime has run out.
     pub fn stall_recalls(&self) {
         self.kernel.stall_recalls();

@@ -40,7 +40,7 @@ impl Mount {
         let host = self.world.host(self.actor.node, Role::Mount);
         let kernel = self.kernel.told_by(host.clone());
         let client = Client::start(host.clone(), config, Rc::new(kernel.clone()));
-        client.take_over(handover);
+        kernel.out_of_reach(|| client.take_over(handover));
         self.daemon.replace(Daemon { host, client, kernel, mounted: Rc::default() });
     }
 

@@ -105,3 +105,18 @@ fn unlink_during_an_absence(open_for: std::time::Duration, kills_leader: bool) {
         assert_eq!(s.a.read(handle, 0, 3).await, Ok(vec![1; 3]));
     });
 }
+
+#[test]
+fn a_file_that_only_the_kernel_holds_outlasts_frequent_reloads() {
+    play_once(0, async |s| {
+        let ino = s.quiet_file("scene", big(1)).await;
+        s.a.stat(ino).await.unwrap();
+        s.a.hold_by_path(ino);
+        s.b.remove(ROOT, &name("scene"), false).await.unwrap();
+        for _ in 0..12 {
+            s.world.sleep(84 * SECOND).await;
+            s.reload(A, SECOND / 4).await;
+        }
+        s.a.stat(ino).await.unwrap();
+    });
+}
