@@ -288,7 +288,6 @@ impl Makings {
         self.link.attach(&caches);
         let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
-        mount.filesystem.list_losses();
         if !handover.is_after_crash {
             caches.host.level().learn(handover.level);
             caches.validate_ledger();

@@ -161,15 +161,25 @@ fn nothing_is_owed_for_a_file_that_was_only_read_through_a_mapping() {
 #[test]
 fn a_crash_keeps_what_is_owed_for_another_nodes_death() {
     let farm = Fault::Crash.farm();
-    farm.run("touch mnt/1/log mnt/1/told");
+    farm.run("echo old | tee mnt/1/log mnt/1/told");
     let [log, told] = ["log", "told"].map(|name| reader(&farm, name));
     for names in [&["log", "told"][..], &["log"]] {
-        let write = |name| {
-            let mut file = File::options().write(true).open(farm.mount(1).join(name)).unwrap();
-            file.write_all(b"lost").unwrap();
-            file
+        let store = |name| {
+            let file =
+                File::options().read(true).write(true).open(farm.mount(1).join(name)).unwrap();
+            // SAFETY: the mapping is new, and has the byte.
+            unsafe {
+                let page =
+                    mmap(std::ptr::null_mut(), 1, ProtFlags::WRITE, MapFlags::SHARED, &file, 0)
+                        .unwrap();
+                page.cast::<u8>().write_volatile(b'x');
+                (file, page)
+            }
         };
-        let _writers = Vec::from_iter(names.iter().map(write));
+        let mappings = Vec::from_iter(names.iter().map(store));
+        farm.run("baton dev kill . 1");
+        // SAFETY: they are not used again.
+        mappings.into_iter().for_each(|(_, page)| unsafe { munmap(page, 1) }.unwrap());
         farm.run("baton dev restart . 1; cat mnt/0/log mnt/0/told");
         // A crash soon after another would end the mount.
         farm.run("baton dev reload . 0");

@@ -37,10 +37,6 @@ impl Filesystem {
         self.debts.borrow_mut().mend();
         let listed = self.debts.borrow().files();
         listed.into_iter().for_each(|(ino, _)| self.review_debt(ino));
-        self.list_losses();
-    }
-
-    pub fn list_losses(&self) {
         self.client.untold_losses().into_iter().for_each(|ino| _ = self.note_debt(ino));
     }
 
