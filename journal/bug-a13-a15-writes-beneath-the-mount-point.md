@@ -53,4 +53,5 @@ crashes, reloads with untidy settings, and lesser nodes. No write landed beneath
 | A reload made a fanotify group, only to drop it for the inherited one. On a machine that had none to spare, the daemon and each stand-in exited. | A group is made only for a mount that has none. |
 | `init --mount FILE` failed only after the others had joined. | It is refused at once. |
 
-Left: while a helper's node waits for its cluster, a second `mount` fails with `the node stopped`, as in 0.1.0. The log has the true cause.
+While a helper's node waited for its cluster, a second `mount` failed with `the node stopped`, because its own node found the first in its way. A helper that gives up now notes its node, and the next waits for that one.
+The test is `mounting::a_mount_helper_waits_for_the_node_that_an_earlier_one_has_left_waiting`, in `guards`, which failed before.

@@ -32,6 +32,6 @@ Opening an inode by its id expires its name, so the descriptor is kept until the
 | open, append, close | 4 | 8 | 5 |
 
 Those are from one run of the `requests` suite. It does not count our own thread's request, of which there is one for each directory. Times were not measured here.
-The former behaviour stays as the setting `cache_acls`, which is off because of this bug.
+The former behaviour stays as the setting `cache_acls`, which is off because of this bug. With it, `attributes::with_cache_acls_fgetxattr_*` is expected to fail.
 
 **Tests.** In `coherence`, `attributes::fgetxattr_shows_a_new_access_control_list_on_a_node_that_is_frozen` failed before. `an_owners_walk_costs_no_request_just_after_another_users` guards the lifetimes.

@@ -147,7 +147,18 @@ fn a_lifetime_is_over_in_time_though_daemon_and_supervisor_are_both_frozen() {
 /// The kernel has one cache of lists, with no lifetime, for checks and for `getxattr`.
 #[test]
 fn fgetxattr_shows_a_new_access_control_list_on_a_node_that_is_frozen() {
-    let cluster = Cluster::up();
+    assert_new_list_while_frozen(Cluster::up());
+}
+
+/// That setting's price: the kernel gives a list that it has, whatever its age.
+#[test]
+fn with_cache_acls_fgetxattr_shows_a_new_list_on_a_node_that_is_frozen() {
+    let cluster = Cluster::empty();
+    cluster.sh("BATON_CACHE_ACLS=true baton dev up .");
+    assert_new_list_while_frozen(cluster);
+}
+
+fn assert_new_list_while_frozen(cluster: Cluster) {
     let [here, there] = plate(&cluster);
     let inodes = [here.parent().unwrap(), &here].map(|path| File::open(path).unwrap());
     let have_lists = || inodes.each_ref().map(|it| fgetxattr(it, LIST, &mut [0; 64]).is_ok());

@@ -142,6 +142,18 @@ fn two_mount_helpers_at_once_both_wait_for_a_late_cluster() {
 }
 
 #[test]
+fn a_mount_helper_waits_for_the_node_that_an_earlier_one_has_left_waiting() {
+    let script = r#"
+        baton dev pause . 0 1 2 3 4
+        fails 'will be mounted' mount_baton -o rw
+        first=$(<node.pid); trap 'stop $first' EXIT
+        mount_baton -o rw & second=$!
+        sleep 5; baton dev resume . 0 1 2 3 4
+        wait $second; grep master mnt/5/plate"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+#[test]
 fn the_options_in_fstab_are_honoured_through_reloads_and_crashes_or_refused() {
     let script = r#"
         fails '"suid": ' mount_baton -o rw,suid; fails '"uid=7": ' mount_baton -o uid=7
