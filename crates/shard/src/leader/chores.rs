@@ -188,6 +188,7 @@ impl Leader {
             self.tick().await;
             self.heat.borrow_mut().sweep(self.host().now());
             self.tidy_queues();
+            self.transactions.tidy_turns();
             self.activity.stop_if_unwatched(self.host().now());
             let evicted = self.tokens.borrow_mut().sweep(SWEEP_BATCH);
             self.recall(evicted);

@@ -2,6 +2,9 @@
 //!
 //! Nothing waits for a claim while it holds one: it aborts and tries again. The lock on directory
 //! moves is the exception, and is safe because it is always taken first.
+//!
+//! Renames from both ends of two names would abort each other without end. So those that have met a claim
+//! take turns at their name, and wait for that with no claim of their own. An end that keeps losing gets a head start.
 
 use std::{
     cell::{Cell, RefCell},
@@ -10,13 +13,14 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Map, Time, race};
+use baton_host::{Either, Gate, Map, Permit, Time, race};
 use baton_wire::{
     Call, Ino, SessionId, ShardId,
+    fs::Name,
     map::ShardInfo,
     shard::{Change, Refusal},
 };
-use futures::future::join_all;
+use futures::{channel::oneshot, future::join_all};
 
 use super::Leader;
 use crate::{
@@ -41,6 +45,8 @@ const HOME_SHUNNED: Duration = Duration::from_secs(5);
 /// The bounds of the random pause after meeting another transaction. It doubles each time.
 const BACKOFF_MIN: Duration = Duration::from_millis(2);
 const BACKOFF_MAX: Duration = Duration::from_millis(100);
+/// The longest that a directory takes no new claims, for the sake of a rename out of it that has lost.
+const HEAD_START: Duration = Duration::from_millis(40);
 /// A mount normally reports within this time that its caches show its own change.
 const CATCH_UP: Duration = Duration::from_millis(400);
 
@@ -53,6 +59,13 @@ pub struct Transactions {
     /// These are committed, and all their participants know.
     pub finished: RefCell<Vec<TxnId>>,
     shunned_until: RefCell<Map<ShardId, Time>>,
+    turns: RefCell<Map<(Ino, Name), Gate>>,
+}
+
+impl Transactions {
+    pub fn tidy_turns(&self) {
+        self.turns.borrow_mut().retain(|_, gate| gate.taken() > 0);
+    }
 }
 
 /// One attempt. When it is dropped its participants are told to commit if the log says so, and to
@@ -99,11 +112,21 @@ pub struct Coordinator<'a> {
     prepared: Option<Transaction>,
     move_lock: Option<Transaction>,
     backoff: Duration,
+    turn: Option<(Ino, Permit)>,
+    /// Dropping it ends a head start.
+    head_start: Option<oneshot::Sender<()>>,
 }
 
 impl<'a> Coordinator<'a> {
     pub fn new(leader: &'a Rc<Leader>) -> Self {
-        Self { leader, prepared: None, move_lock: None, backoff: BACKOFF_MIN }
+        Self {
+            leader,
+            prepared: None,
+            move_lock: None,
+            backoff: BACKOFF_MIN,
+            turn: None,
+            head_start: None,
+        }
     }
 
     /// Does something about a stall, after which the order is worth rehearsing again.
@@ -111,6 +134,7 @@ impl<'a> Coordinator<'a> {
         let had_claims = self.prepared.take().is_some();
         order.evidence.prepared = None;
         match stall {
+            Stall::Claimed(_) if self.take_turn(order).await => {}
             Stall::Claimed(ino) => {
                 self.leader.await_claims(ino).await;
                 if had_claims {
@@ -205,7 +229,9 @@ impl<'a> Coordinator<'a> {
                 Ballot::Stale | Ballot::Busy => {
                     drop(transaction);
                     order.evidence.sighting = None;
-                    self.back_off().await;
+                    if !self.take_turn(order).await {
+                        self.back_off().await;
+                    }
                     return Ok(None);
                 }
             }
@@ -214,10 +240,34 @@ impl<'a> Coordinator<'a> {
         Ok(Some((transaction, prepared)))
     }
 
+    /// False, and without yielding, if it needs none or has one.
+    async fn take_turn(&mut self, order: &mut Order) -> bool {
+        let (Change::Rename { dir, name, .. }, None, None) =
+            (&order.change, &self.turn, &self.move_lock)
+        else {
+            return false;
+        };
+        let turns = &self.leader.transactions.turns;
+        let gate =
+            turns.borrow_mut().entry((*dir, name.clone())).or_insert_with(|| Gate::new(1)).clone();
+        self.turn = Some((*dir, gate.enter(1).await));
+        order.evidence.sighting = None;
+        true
+    }
+
     async fn back_off(&mut self) {
+        self.head_start = None;
         let host = self.leader.host();
         host.sleep(Duration::from_nanos(host.random_below(self.backoff.as_nanos() as u64))).await;
         self.backoff = BACKOFF_MAX.min(self.backoff * 2);
+        if let Some((dir, _)) = self.turn {
+            let ((start, ended), leader) = (oneshot::channel(), self.leader.clone());
+            self.head_start = Some(start);
+            self.leader.spawn(async move {
+                let _starving = leader.starving.join(dir);
+                leader.host().timeout(HEAD_START, ended).await
+            });
+        }
     }
 }
 

@@ -110,3 +110,41 @@ fn a_new_leader_of_the_council_goes_on_with_the_wait_for_a_revoked_mount() {
     }
     assert!(waits.borrow().iter().all(|wait| *wait < 3 * SECOND), "{waits:?}");
 }
+
+/// Every mount keeps exchanging two names on different shards, from both ends, while one node dies.
+#[test]
+fn contended_renames_between_shards_keep_to_the_target_through_a_death() {
+    let longest = Cell::new(Duration::ZERO);
+    for victim in 0..5 {
+        play_once(victim.into(), async |s| {
+            let mounts = Vec::from_iter((0..24).map(|_| s.mount(s.add(None))));
+            let (dirs, file) = ([ROOT, s.far_directory().await], name("latest"));
+            for dir in dirs {
+                s.c.make(dir, &file, Kind::File, 0).await.unwrap();
+            }
+            for node in (0..5).map(NodeId) {
+                let latency = 2 * MILLI..6 * MILLI;
+                s.world.set_disk_faults(
+                    node,
+                    baton_world::DiskFaults { latency, ..Default::default() },
+                );
+            }
+            let end = s.world.now() + 12 * SECOND;
+            let exchange = async |number: usize| {
+                let [from, to] = [number, number + 1].map(|it| (dirs[it % 2], &file));
+                while let began = s.world.now()
+                    && began < end
+                {
+                    mounts[number].rename(from, to, RenameMode::Exchange).await.unwrap();
+                    longest.update(|it| it.max(s.world.now() - began));
+                }
+            };
+            let strike = async {
+                s.world.sleep(3 * SECOND).await;
+                kill(s, NodeId(victim));
+            };
+            join(futures::future::join_all((0..mounts.len()).map(exchange)), strike).await;
+        });
+    }
+    assert!(longest.get() < TARGET, "{longest:?}");
+}
