@@ -20,7 +20,7 @@ On real mounts, eight tries took 3.4 to 4.1 s before, and 1.8 to 3.1 s after.
 
 **Cost.** Beside a fault, a reload, restart or stop of the council's leader can take 3.5 s longer. The node serves its programs meanwhile.
 
-**Left**, with no fix attempted:
+**Left**, with [what was tried](#a-new-leader-of-the-council):
 
 - *A second node fails*, such as the council's leader or the shard's. Its own mount's window has to be waited out too, and begins only then. Two failures in a row thus cost two windows, and only a shorter window would help.
 - *A starved thread.* Letting others past it is what gave N1's wrong answers.
@@ -32,6 +32,22 @@ On real mounts, eight tries took 3.4 to 4.1 s before, and 1.8 to 3.1 s after.
 **Tests.** `crates/sim/tests/cluster/waits.rs`. The first shows the fix, and the other two are expected to fail. So is
 `a_starved_thread_does_not_hold_up_others_in_its_directory`, in `coherence/latecomers.rs`. It failed in three runs of five, with waits of up to 9.7 s, but in neither of two
 since [attributes lost their lifetimes](bug-x6-x7-x9-attributes-inside-the-kernel.md). That may only have moved the point at which its thread falls asleep.
+
+## A new leader of the council
+
+A leader answers each renewal with all that was committed when it arrived. So a window that lacks some version of the map closes within 2.1 s of the moment at which any seat applied that version.
+Each seat now notes those moments, and a new leader counts from them (`Commits`, in `council/src/leases.rs`). From level 8 a shard also learns which version has its revocation, so a new leader needs no second one.
+Having a majority hear each renewal would do the same with far more messages, and was not built. It costs one more call for each revocation.
+
+In `a_new_leader_of_the_council_goes_on_with_the_wait_for_a_revoked_mount` the longest wait fell from 3.9 s to 2.7 s, wherever the death came.
+
+The older test still takes 4.9 s. By our reading, the dead leader there also led one of the change's shards. Its mount may have been renewed just before, 2 s into the call, and may only be cut off.
+So the new shard leader must wait out a window that ends after 4 s, unless the log says that this mount had nothing cached.
+
+## A recall that does not end
+
+"Revoke a mount as soon as its recall is late" was built, and taken out. The test's wait fell from 10.2 s to 4.3 s, still over the target, since each of two shards waits out a window in turn.
+And any recall that an overloaded mount did not finish at the first asking would empty all of its caches. That cost was not measured.
 
 ## Peeks that nobody waited for
 

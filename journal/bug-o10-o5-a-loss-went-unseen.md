@@ -13,7 +13,18 @@ A replica may not know that its last entries were committed. So those are listed
 
 **Cost.** Two numbers in the map for each leap. A replica with such entries scans its inodes once.
 
-**What is left.** The loss itself. Waiting for all five voters by default would prevent O10+, which takes three failures, and bring back O10, which takes a blackout and one dead machine. It was not built.
+**What is left.** The loss itself.
 Nothing is salvaged, and the council's own lost entries are only logged. A node that was cut off and never stopped may get a snapshot before the map, and list nothing.
 
 **Test.** The simulator's `cluster`: `late_boots::a_late_node_lists_the_saved_files_that_the_cluster_went_on_without`.
+
+## Preventing the loss
+
+"Wait for all five voters after a blackout" was built, and taken out. On a simulated cluster it made `two_old_disks_and_a_late_node_lose_nothing` pass. But `forty_nodes_heal_unaided…` failed:
+after a blackout, one dead machine kept the cluster from healing until an operator came. That takes far less than O10+, which needs two disks that forget synced writes as well. It did nothing for O5+.
+
+**No rule can both go on and lose nothing.** Nodes 0 to 2 confirm a change while 3 and 4 are down. After a blackout, the disks of 0 and 1 are as before it, and 2 is away.
+The four then have the same bytes as in a run with no such change, in which node 2 is dead for good. If they go on in that run, they do in this one, and answer without the change.
+For O5+, let only node 0 be old, and 1 and 2 be away. There an operator has ordered the three to go on. A late node cannot take back the answers given meanwhile.
+
+`late_boots::two_old_disks_and_a_late_node_lose_nothing` and `carrying_on_with_an_old_disk_loses_nothing` are expected to fail.

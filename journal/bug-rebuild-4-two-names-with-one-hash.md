@@ -8,6 +8,12 @@
 
 **Cause.** `Name::cookie` (`wire/src/fs.rs`) is a hash with no key, and `shard/src/state/steps.rs` refuses a collision.
 
-**Not fixed yet.** The fix to try: key the hash for each cluster. Cookies are stored, so that changes a format.
+**Not fixed.** None of these was built.
+
+| Option | What stands in the way |
+|---|---|
+| Key the hash for each cluster | It is the one whole fix. But cookies are the stored keys of entries, links and snapshots' versions, so it serves only new clusters, and some 35 places in mounts, shards and commands need the key. |
+| Several names in one record | A record needs a bound, and any number of such names can be crafted. They would also share a position, so a listing could skip one. |
+| Give the second name the next free cookie | Mounts work a name's position out for themselves, so every listing and binding would have to carry it. |
 
 **Test.** The simulator's `cluster`: `names::two_names_with_one_hash_can_share_a_directory`, which is expected to fail.

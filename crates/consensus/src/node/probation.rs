@@ -43,7 +43,7 @@ pub(crate) type Excuses = Box<dyn Fn(ReplicaId) -> bool>;
 pub const TERM_LEAP: u64 = 1 << 20;
 /// How long the last voter is waited for. No promise rests on this, but a machine that only boots
 /// slowly then saves the group from a third failure as well.
-const LAST_VOTER_PATIENCE: Duration = Duration::MAX;
+const LAST_VOTER_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Probation {

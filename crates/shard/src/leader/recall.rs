@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// How long a mount may work on a recall before the council is asked to void its tokens.
-const WORKING_MAX: Duration = Duration::from_millis(1);
+const WORKING_MAX: Duration = Duration::from_secs(3);
 /// A node also counts as silent when only its disk is of no use. Its mount answers as soon as ever.
 pub(super) const SILENT_MAY_ANSWER_WITHIN: Duration = Duration::from_millis(100);
 /// The pause before asking again, after an answer that came early or not at all.
