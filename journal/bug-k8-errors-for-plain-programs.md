@@ -41,3 +41,7 @@ In 70 moves of directories that had been calm for over a second, with four progr
 
 **The two departures** were examined by reading only, and stand. But neither need last so long. A name that a failed lookup has dropped could be put back at once, with no shard.
 And a notice's 2 s is a choice between a late `getcwd` and a wait for the mover's lease.
+
+## Later
+
+**An overlay's lookup** of the old name gave `EINTR`, since an overlay may walk with a lock, and so was not checked against notices. `ovl_lookup` holds none in the layer, so it now is. `workplaces::*_an_overlay_looks_up_its_old_name` demands one try, and failed before.

@@ -50,3 +50,17 @@ Which release changed that is not known. So before 7.3, the name of a working di
 The only other replies that keep the name are worse. The same id may be an old answer, and `O_PATH`, `mkdir` and `readlink` ask nothing more. `EINTR` makes Python, Go and Rust try again for the whole outage.
 
 **Test.** `workplaces::a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up`. On an emulated 6.1 it failed before, and passes now.
+
+### Why it cannot be `EIO`
+
+This is from `fuse_dentry_revalidate` in `fs/fuse/dir.c`, at Linux's commit 006ff7498fe8. After the `LOOKUP` it has three ends:
+
+| Our reply | It returns | The caller gets | The name |
+|---|---|---|---|
+| `ENOMEM` or `EINTR` | that error | that error | stays |
+| any other error, another id, or bad attributes | 0 | the answer to a fresh lookup | is dropped, and mounts below it are detached |
+| the same id | 1 | success, so far | stays |
+
+So `EIO` with the name kept needs the third row, and a later request to fail. An `open` with `O_PATH` sends none, nor does a `mkdir` that finds the name, or a walk into a mount on it. Each would answer by a name that may be false.
+An earlier request does not help: the parent's `GETATTR` gives `EIO` when it can, but it may have been answered before the outage, as in the test.
+To put a dropped name back takes a second lookup. `getcwd` fails until then, for as long as anybody has the parent's lock, and the mounts stay detached.

@@ -27,4 +27,7 @@ and its write clears the set-group-id bit unless the file is of its primary grou
 Two cures for the first were considered, and neither was built. The second try's `LOOKUP` could be given the link that the first try met. But we cannot tell a second try from a new call, to which that would be a
 stale answer. Or the name could be kept from changing between `LOOKUP` and `CREATE`. That is a reservation, which [has been tried for renames](kernel-coherence.md) and proved to be only a likelihood.
 
-**Tests.** `coherence/creates.rs`. The last shows what is left, and is expected to fail. The ring is in `calls/credentials.rs`.
+**A third cure was built** (`ops/second_opens.rs`). If the second try's `LOOKUP` finds nothing, the daemon makes the file there and then, and the `CREATE` that follows opens it. If the name is taken, the lookup answers with what is there.
+The try is known by its thread, its name and the arguments of its system call. A new call with the same ones would make the same file, so it need not be told apart. That leaves the calls whose flags `/proc` does not show. It costs other calls nothing.
+
+**Tests.** `coherence/creates.rs`. `a_symbolic_link_is_followed` failed before that cure. The ring is in `calls/credentials.rs`.

@@ -26,3 +26,5 @@ The first and the last in `calls/renames.rs` show what is left, and are expected
 
 **Directories that trade places** are now told apart by order. A rename looks up its source first, so the first name of that spelling is the source, even in the target's old place. It costs one more look at the stack.
 `a_second_try_takes_its_names_along_to_other_directories` in `dentry/retries.rs` has that case.
+
+**Across a reload** the spellings are now handed over, from level 8, and the successor counts those threads as sent back. Its only test is `a_second_try_is_known_in_another_directory_after_a_reload`, beside the last.

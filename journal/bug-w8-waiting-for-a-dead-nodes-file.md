@@ -14,6 +14,9 @@
 - `link` waits for the file's lock with its new directory's too. But it confirms the old name first, with no lock, so that lookup now waits for the other writer.
 - `O_CREAT | O_TRUNC` of a name that the kernel took to be free waited in `CREATE`, with the directory's lock. After 1 s it now gets `ESTALE`, so the kernel
   walks again and waits in `OPEN`. The kernel does that only once, so a thread that has had `ESTALE` in the last minute waits as before, as does a hidden one.
+- A `link` through a descriptor looks no old name up, and it was thought that only failing the write could free its directory. But it does check that directory's permissions. So while some request has had a file's lock for 0.1 s,
+  each such check looks at the caller's arguments (`ops/stalled.rs`). A link to that file waits in its walk, or is sent back if it has the lock already. That costs walks a read of `/proc` meanwhile.
+- A reader's `lseek` and a change of times also wait with the file's lock (tally-2, found by an outside tester of waits, a model). Only writers and `fsync` had counted. Now any request does that may have had the lock for 0.1 s.
 
 **Tests.** `dead_writers`, in the `calls` suite.
 
@@ -22,7 +25,6 @@ without a token is a request, and reads the caller's stack. If it is renamed or 
 file itself, rather than on its directory, is not told.
 
 **What is left.**
-- A `link` through a descriptor. `linkat` takes the directory's lock in `filename_create` and then the file's in `vfs_link`, and has sent nothing about the file by then.
-  The write took the file's lock before it sent anything either. So only failing that write would free the directory. `a_link_through_a_descriptor_leaves_the_directory_free` shows it, and is expected to fail.
+- A `link` through `/proc/PID/fd`. Which file that is shows only in the caller's memory. `a_link_through_proc_leaves_the_directory_free` is expected to fail.
   The same holds for an old name that the kernel has to look up afresh, since it then holds that name's directory.
 - A caller whose stack we cannot see gets no spare id and no such wait, and neither does one that found the name just before a `truncate` by name began.

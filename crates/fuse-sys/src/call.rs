@@ -144,6 +144,12 @@ impl Call {
         }
     }
 
+    /// The descriptor to whose file the call may be giving another name.
+    pub fn linked_descriptor(self) -> Option<RawFd> {
+        let Self(number, [fd, _, _, _, flags, _]) = self;
+        (number == libc::SYS_linkat && flags as i32 & libc::AT_EMPTY_PATH != 0).then_some(fd as RawFd)
+    }
+
     /// The descriptor from which the call reads.
     pub fn read_descriptor(self) -> Option<RawFd> {
         let Self(number, [first, second, ..]) = self;

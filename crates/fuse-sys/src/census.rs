@@ -6,7 +6,6 @@
 use std::{io, thread, time::Duration};
 
 use rustix::{
-    fs::CWD,
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
@@ -139,6 +138,6 @@ impl Drop for Visit {
 /// False if the sleeping thread's call surely reads another file, or the same through another mount.
 fn may_be_reading(thread: u32, file: FileId) -> bool {
     let Some(fd) = Call::if_asleep(thread).and_then(Call::read_descriptor) else { return true };
-    !processes::identify(CWD, &format!("/proc/{thread}/task/{thread}/fd/{fd}"))
+    !processes::file_at(thread, fd)
         .is_ok_and(|read| read != Some(file))
 }

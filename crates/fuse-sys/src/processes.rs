@@ -229,6 +229,11 @@ pub fn mapped_files(process: u32) -> Vec<FileId> {
     String::from_utf8_lossy(&list).lines().filter_map(file).collect()
 }
 
+/// The regular file that the thread has open under this number.
+pub fn file_at(thread: u32, fd: RawFd) -> io::Result<Option<FileId>> {
+    identify(CWD, &format!("/proc/{thread}/task/{thread}/fd/{fd}"))
+}
+
 /// It asks for nothing, so no file system is asked either, and another user's is no error.
 pub(crate) fn identify(dir: impl AsFd, path: &str) -> io::Result<Option<FileId>> {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;

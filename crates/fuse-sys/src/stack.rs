@@ -87,12 +87,22 @@ impl Stack {
         self.0.contains(" fuse_lookup+") || self.0.contains(" fuse_atomic_open+")
     }
 
+    /// Whether `CREATE` follows if a program's `open` with `O_CREAT` finds nothing here.
+    pub fn looks_up_to_open(&self) -> bool {
+        self.0.contains(" fuse_atomic_open+") && !self.0.contains(" ovl_")
+    }
+
+    /// Whether an overlay is looking for a name in a layer, in which it then holds no lock.
+    pub fn searches_layer(&self) -> bool {
+        self.0.contains(" ovl_lookup+")
+    }
+
     /// Whether a program's own path has led to a name that the kernel has, and that the call is not to change.
     pub fn confirms_name_to_use(&self) -> bool {
         let walks = [" link_path_walk", " path_lookupat", " path_openat", " filename_create"];
         walks.iter().any(|function| self.0.contains(function))
             && !self.looks_up_anew()
-            && !self.0.contains(" ovl_")
+            && (!self.0.contains(" ovl_") || self.searches_layer())
     }
 
     /// Whether this is a walk's last word on a name, so that its call is over if there is none.

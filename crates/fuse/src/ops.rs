@@ -35,6 +35,8 @@ mod removals;
 mod rights;
 mod rollback;
 mod samba;
+mod second_opens;
+mod stalled;
 mod truncation;
 mod turns;
 mod workplaces;
@@ -99,6 +101,8 @@ pub struct Filesystem {
     strays: RefCell<Set<Node>>,
     open_paths: open_paths::OpenPaths,
     refusals: create::Refusals,
+    second_opens: second_opens::SecondOpens,
+    lockers: stalled::Lockers,
     orphans: orphans::Orphans,
     cached_writes: cached_writes::CachedWrites,
     flusher: flusher::Flusher,
@@ -158,6 +162,8 @@ impl Filesystem {
             turns: turns::Turns::default(),
             open_paths: open_paths::OpenPaths::default(),
             strays: RefCell::default(),
+            second_opens: second_opens::SecondOpens::default(),
+            lockers: stalled::Lockers::default(),
             orphans: orphans::Orphans::default(),
             cached_writes: cached_writes::CachedWrites::default(),
             flusher: flusher::Flusher::default(),
@@ -246,7 +252,9 @@ impl Filesystem {
                 filesystem.forget_closed_paths();
                 filesystem.forget_followed_strays();
                 filesystem.refusals.sweep(caches.host.now());
-                filesystem.turns.retain(|thread| filesystem.refusals.may_be_last_try(thread));
+                let may_be_last_try = |thread| filesystem.refusals.may_be_last_try(thread);
+                filesystem.turns.retain(may_be_last_try);
+                filesystem.second_opens.retain(may_be_last_try);
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 filesystem.mark_fenced_handles();
@@ -318,11 +326,7 @@ impl Filesystem {
     async fn dispatch(self: &Rc<Self>, request: &Request, op: Op) -> Result {
         self.await_gate(request, &op).await?;
         self.births.admit(request, &op).await?;
-        if matches!(op, Op::Write(..) | Op::SetAttr(_) | Op::Fallocate(_) | Op::Fsync { .. })
-            && !self.client.excludes_writers(request.ino)
-        {
-            self.caches.expire_name_of(request.ino);
-        }
+        let _locker = self.note_locker(request, &op);
         // The reply to either gives the kernel a size.
         if matches!(op, Op::SetAttr(_) | Op::Fallocate(_))
             && self.caches.is_open_out_of_touch(request.ino)

@@ -175,7 +175,40 @@ fn a_link_to_its_file_leaves_the_directory_free() {
     save_beside(&cluster, held, &[vec![&write], vec![&link]]);
 }
 
-/// An open bug: no request about the file comes before the kernel takes the directory's lock.
+/// A seek to the end waits with the file's lock.
+#[test]
+fn a_readers_seek_leaves_the_directory_free() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 1);
+    let file = File::open(&paths[0]).unwrap();
+    let seek = || _ = rustix::fs::seek(&file, rustix::fs::SeekFrom::End(0)).unwrap();
+    let remove = || fs::remove_file(&paths[0]).unwrap();
+    save_beside(&cluster, held, &[vec![&seek], vec![&remove]]);
+}
+
+#[test]
+fn setting_the_time_of_a_dead_nodes_claimed_file_leaves_the_directory_free() {
+    let cluster = cluster();
+    let (_owner, path) = owned(&cluster);
+    let file = File::open(&path).unwrap();
+    let touch = || file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let rename = || fs::rename(&path, path.with_extension("old")).unwrap();
+    save_beside(&cluster, Vec::new(), &[vec![&touch], vec![&rename]]);
+}
+
+/// An open bug: the call's arguments do not show which file it is.
+#[test]
+fn a_link_through_proc_leaves_the_directory_free() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 1);
+    let file = open_to_write(&paths[0]);
+    let write = || file.write_all_at(b"again", 0).unwrap();
+    let (old, new) = (format!("/proc/self/fd/{}", file.as_raw_fd()), paths[0].with_extension("link"));
+    let link = || rustix::fs::linkat(CWD, &old, CWD, &new, AtFlags::SYMLINK_FOLLOW).unwrap();
+    save_beside(&cluster, held, &[vec![&write], vec![&link]]);
+}
+
+/// No request about the file comes before the kernel takes the directory's lock.
 #[test]
 fn a_link_through_a_descriptor_leaves_the_directory_free() {
     let cluster = cluster();

@@ -71,7 +71,7 @@ fn a_create_that_meets_a_directory_is_refused() {
     race("o::rwx", |path| fs::create_dir(path), |it| require_own_or(it, libc::EISDIR));
 }
 
-/// An open bug: `CREATE` can be answered only with a regular file.
+/// `CREATE` can be answered only with a regular file.
 #[test]
 fn a_symbolic_link_is_followed() {
     race("o::rwx", |path| symlink("target", path), |opened| drop(opened.unwrap()));

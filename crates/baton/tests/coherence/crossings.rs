@@ -2,8 +2,12 @@
 
 use std::{
     fs::{self, File},
+    sync::Barrier,
+    thread,
     time::{Duration, Instant},
 };
+
+use baton_wire::timing::PUSH_LIMIT;
 
 use crate::{
     common::{Cluster, jam::Listing, starved::restart_with_mock_proc},
@@ -38,4 +42,29 @@ fn an_open_files_rename_returns_though_the_other_mount_keeps_the_directorys_lock
     let began = Instant::now();
     fs::rename(there.join("old"), there.join("new")).unwrap();
     assert!(began.elapsed() < LIMIT);
+}
+
+#[test]
+fn two_mounts_that_rename_over_empty_directories_do_not_wait_for_each_other() {
+    const ROUNDS: usize = 10;
+    let cluster = Cluster::up();
+    let (tops, start) = (directory(&cluster, 0), Barrier::new(2));
+    let publish = |side: usize, round| {
+        let name = format!("{side}-{round}");
+        let (draft, empty) = (tops[side].join(format!("{name}.tmp")), tops[side].join(&name));
+        [&draft, &empty].iter().for_each(|it| fs::create_dir(it).unwrap());
+        let _seen = File::open(tops[1 - side].join(&name)).unwrap();
+        start.wait();
+        let began = Instant::now();
+        fs::rename(draft, empty).unwrap();
+        began.elapsed()
+    };
+    let is_quick = |round: &usize| {
+        thread::scope(|scope| {
+            let other = scope.spawn(|| publish(1, *round));
+            publish(0, *round).max(other.join().unwrap()) < PUSH_LIMIT * 3 / 4
+        })
+    };
+    let quick = (0..ROUNDS).filter(is_quick).count();
+    assert!(quick > ROUNDS * 2 / 3, "{quick} were");
 }

@@ -266,6 +266,9 @@ fn a_move_waits_for_a_walker_that_is_on_a_processor_and_does_not_get_on() {
 /// The daemon is shown a thread that seems starved, and so keeps lending it a processor while it forks.
 #[test]
 fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
+    if !std::process::Command::new("chrt").args(["--fifo", "2", "true"]).status().unwrap().success() {
+        return eprintln!("NOT TESTED: nothing may be real-time here");
+    }
     let cluster = Cluster::up();
     restart_with_mock_proc(&cluster, 0);
     let [here, there] = directory(&cluster, 0);
@@ -280,8 +283,16 @@ fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
         // SAFETY: the call takes no address.
         let policy = || unsafe { libc::sched_getscheduler(0) };
         let priority = move || (policy(), rustix::process::getpriority_process(None));
+        let is_real_time = || {
+            const PRIORITY_FIELD: usize = 15;
+            let stat = fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.rsplit(") ").next().unwrap().split(' ').nth(PRIORITY_FIELD).unwrap().starts_with('-')
+        };
         let began = Instant::now();
-        while began.elapsed() < Duration::from_secs(3) {
+        for _ in 0..20 {
+            while !is_real_time() {
+                assert!(began.elapsed() < Duration::from_secs(60), "it has had too few loans");
+            }
             assert_eq!(thread::spawn(priority).join().unwrap(), (libc::SCHED_OTHER, Ok(19)));
         }
     };

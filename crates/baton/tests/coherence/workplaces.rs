@@ -11,7 +11,7 @@ use std::{
 };
 
 use baton_wire::timing::WINDOW;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{AtFlags, CWD, RenameFlags, renameat_with};
 
 use crate::{
     common::{
@@ -124,10 +124,30 @@ fn a_working_directory_keeps_its_path_when_an_overlay_looks_up_its_old_name() {
     run(Command::new("mount").args(["-t", "overlay", "overlay", "-o", &layers]));
     let old_parent = Listing::of(&here.join("wip"));
     let mover = commit_move(&cluster, there);
-    let shown = old_parent.outlast_lookup(overlay.join("wip/shot"), || idler.path(here));
+    let (shown, tries) = old_parent.outlast_lookup(overlay.join("wip/shot"), || idler.path(here));
     mover.join().unwrap();
     run(&mut Command::new("umount"));
     assert_eq!([shown, idler.path(here)], ["wip/shot", "final/shot"].map(PathBuf::from));
+    assert_eq!(tries, 1);
+}
+
+#[test]
+fn a_working_directorys_old_name_is_absent_as_soon_as_its_node_is_back_in_touch() {
+    let cluster = Cluster::up();
+    for round in 0..3 {
+        let tops @ [here, there] = &directory(&cluster, round);
+        let (idler, parent) = (workplace(tops, true), handle(&here.join("wip")));
+        cluster.dev("isolate", &["0"]);
+        fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap();
+        // By then the pushes have been given up.
+        thread::sleep(2 * WINDOW);
+        let looker = thread::spawn(|| rustix::fs::statat(parent, "shot", AtFlags::empty()).err());
+        thread::sleep(HEAD_START);
+        while_checking(&[&|| assert_has_path(&idler, here)], || {
+            cluster.dev("heal", &[]);
+            assert_eq!(looker.join().unwrap(), Some(rustix::io::Errno::NOENT));
+        });
+    }
 }
 
 #[test]
@@ -194,6 +214,16 @@ fn assert_path_after_last_try<T: 'static>(
 
 #[test]
 fn a_last_try_to_open_a_moving_directory_where_nobody_works_succeeds_and_strands_nobody() {
+    enter_after_last_try_to_open(|error| assert_eq!(error, rustix::io::Errno::STALE));
+}
+
+/// An open bug: the descriptor has a spare id, in which `getcwd` would fail.
+#[test]
+fn a_moving_directory_that_a_last_try_has_opened_can_be_entered() {
+    enter_after_last_try_to_open(|error| panic!("{error}"));
+}
+
+fn enter_after_last_try_to_open(judge: fn(rustix::io::Errno)) {
     let cluster = Cluster::up();
     let tops = [0, 1].map(|it| directory(&cluster, it));
     let _found = tops.each_ref().map(|it| (workplace(it, true), handle(&it[0].join("wip/shot"))).1);
@@ -201,12 +231,12 @@ fn a_last_try_to_open_a_moving_directory_where_nobody_works_succeeds_and_strands
     let through_both = move |first: &Path, second: &Path| {
         handle(&first.join("../../..").join(second.strip_prefix(mount).unwrap()))
     };
-    after_last_try(&cluster, &tops, through_both, |found, new| {
+    after_last_try(&cluster, &tops, through_both, move |found, new| {
         assert_eq!(found.metadata().unwrap().ino(), fs::metadata(&new).unwrap().ino());
         enter_alone(Path::new("/"));
         match rustix::process::fchdir(&found) {
             Ok(()) => assert_eq!(env::current_dir().unwrap(), new),
-            Err(error) => assert_eq!(error, rustix::io::Errno::STALE),
+            Err(error) => judge(error),
         }
     });
 }

@@ -83,19 +83,24 @@ impl Listing {
     }
 
     /// Has a thread look for a name that has gone, for as long as it is told to try again. Calls `meanwhile`
-    /// once that has had time to do harm, and then lets go of the lock.
-    pub fn outlast_lookup<T>(self, gone: PathBuf, meanwhile: impl FnOnce() -> T) -> T {
+    /// once that has had time to do harm, and then lets go of the lock. Also gives the number of tries.
+    pub fn outlast_lookup<T>(self, gone: PathBuf, meanwhile: impl FnOnce() -> T) -> (T, usize) {
         let looker = thread::spawn(move || {
-            within(Duration::from_secs(60), || match gone.try_exists() {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => None,
-                found => Some(found.unwrap()),
+            let mut tries = 0;
+            within(Duration::from_secs(60), || {
+                tries += 1;
+                match gone.try_exists() {
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => None,
+                    found => Some((found.unwrap(), tries)),
+                }
             })
         });
         thread::sleep(Duration::from_millis(100));
         let outcome = meanwhile();
         drop(self);
-        assert!(!looker.join().unwrap());
-        outcome
+        let (is_found, tries) = looker.join().unwrap();
+        assert!(!is_found);
+        (outcome, tries)
     }
 }
 

@@ -166,7 +166,7 @@ fn a_working_directory_that_was_moved_during_a_crash_keeps_a_path_when_its_old_n
     farm.end(0, "KILL");
     farm.run("mv mnt/1/wip/shot mnt/1/final");
     farm.run(START);
-    let shown = [old_parent.outlast_lookup(old.clone(), path), path()];
+    let shown = [old_parent.outlast_lookup(old.clone(), path).0, path()];
     idler.kill().and_then(|()| idler.wait()).unwrap();
     assert_eq!(shown, [old, new]);
 }
@@ -250,4 +250,30 @@ fn a_crash_amid_a_long_append_leaves_a_true_count_or_fails_the_descriptor() {
         append.join().unwrap().unwrap_or(0)
     });
     assert!(size() == count as u64 || rustix::io::write(&log, b"rest").is_err());
+}
+
+/// The first listing holds up the call's first try, and the other its second.
+#[test]
+fn a_removal_that_a_crash_has_cost_one_try_does_not_lose_the_other_to_a_race() {
+    if crate::common::is_linux_before([6, 9]) {
+        return eprintln!("no mount survives a crash on this kernel");
+    }
+    let farm = Farm::up();
+    farm.run(&format!("{START}; mkdir mnt/1/shot"));
+    let [here, there] = [0, 1].map(|node| farm.mount(node).join("shot"));
+    let first = Listing::of(&here);
+    farm.run("kill -STOP $(<pid/node-0.pid); sleep 2.5");
+    thread::scope(|scope| {
+        let remover = scope.spawn(|| fs::remove_dir(&here));
+        farm.run(&format!("sleep 0.5; kill -KILL $(<pid/node-0.pid); sleep 0.5; {START}; sleep 3"));
+        let second = Listing::of(&here);
+        drop(first);
+        thread::sleep(Duration::from_secs(1));
+        if fs::rename(&there, there.with_extension("old")).is_ok() {
+            fs::create_dir(&there).unwrap();
+        }
+        drop(second);
+        let error = remover.join().unwrap().err().and_then(|it| it.raw_os_error());
+        assert!(matches!(error, None | Some(libc::ENOENT)), "error {error:?}");
+    });
 }

@@ -11,7 +11,7 @@ use baton_fuse_sys::caller::{self, Capability};
 use baton_host::{Map, Time};
 use baton_wire::{
     Errno, Ino,
-    fs::{Attr, Kind, Name},
+    fs::{Attr, Kind, Name, NewInode},
 };
 use zerocopy::IntoBytes;
 
@@ -22,9 +22,9 @@ use super::{
 };
 
 /// How often the name may come and go between our attempts to create it and to open it.
-const CREATE_TRIES: usize = 64;
+pub(super) const CREATE_TRIES: usize = 64;
 /// A live writer gives its token back sooner, and then the caller need not be sent back.
-const WRITER_LIMIT: Duration = Duration::from_secs(1);
+pub(super) const WRITER_LIMIT: Duration = Duration::from_secs(1);
 /// Longer than any request may keep a thread between its two tries.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
@@ -91,37 +91,59 @@ impl Filesystem {
         if flags.settles_at_close() {
             self.barriers.anticipate();
         }
-        let acts = [Act::AddName(request.ino)];
         if let Some(foreseen) = self.foresee(request, &inode, flags) {
-            let premise = Box::pin(self.allow(request, acts[0], true)).await?;
+            let premise = Box::pin(self.allow(request, Act::AddName(request.ino), true)).await?;
             let birth = Box::pin(self.bear(request, (name, inode, flags), foreseen));
             return self.client.provided(vec![premise], birth).await;
         }
+        let mut file = None;
+        if let Some(made) = self.second_opens.take_made(request, name) {
+            let flags = OpenFlags::new(args.flags & !(libc::O_TRUNC as u32), args.open_flags);
+            file = Box::pin(self.open_found(request, &made, flags)).await?;
+        }
+        let (attr, opened) = match file {
+            Some(file) => file,
+            None => match self.create_or_open(request, name, &inode, flags).await {
+                Err(Errno::STALE) if !flags.has(libc::O_EXCL) => {
+                    Box::pin(self.expect_second_open(request, name, inode)).await;
+                    return Err(Errno::STALE);
+                }
+                outcome => outcome?,
+            },
+        };
+        let attr = match flags.appends() {
+            true => Box::pin(self.declare_appender(attr, opened.handle)).await?,
+            false => attr,
+        };
+        self.answer_entry(request, name, Some(&attr), Occasion::Made, opened.as_bytes())?;
+        // The reply has counted the kernel's reference, so ours can go.
+        self.caches.forgotten(attr.ino.into(), 1);
+        Ok(())
+    }
+
+    /// On success, the inode has one reference of our own.
+    async fn create_or_open(
+        &self,
+        request: &Request,
+        name: &Name,
+        inode: &NewInode,
+        flags: OpenFlags,
+    ) -> Result<(Attr, abi::OpenOut)> {
         for _ in 0..CREATE_TRIES {
             let create = || self.client.create(request.ino, name, inode.clone(), flags.access());
-            let created = self.if_allowed(request, &acts, create).await;
-            let (attr, opened) = match created {
+            match self.if_allowed(request, &[Act::AddName(request.ino)], create).await {
                 Ok((attr, handle)) => {
                     self.note_made(request, attr.ino);
                     self.caches.looked_up(attr.ino.into(), &attr);
-                    (attr, self.adopt(request, &attr, handle, flags))
+                    return Ok((attr, self.adopt(request, &attr, handle, flags)));
                 }
                 Err(Errno::EXIST) if !flags.has(libc::O_EXCL) => {
-                    match self.open_existing(request, name, flags).await? {
-                        Some(found) => found,
-                        None => continue,
+                    if let Some(found) = self.open_existing(request, name, flags).await? {
+                        return Ok(found);
                     }
                 }
                 Err(error) => return Err(error),
-            };
-            let attr = match flags.appends() {
-                true => Box::pin(self.declare_appender(attr, opened.handle)).await?,
-                false => attr,
-            };
-            self.answer_entry(request, name, Some(&attr), Occasion::Made, opened.as_bytes())?;
-            // The reply has counted the kernel's reference, so ours can go.
-            self.caches.forgotten(attr.ino.into(), 1);
-            return Ok(());
+            }
         }
         Err(Errno::STALE)
     }
@@ -199,7 +221,17 @@ impl Filesystem {
                 return Err(Errno::STALE);
             }
         }
-        self.caches.looked_up(found.ino.into(), &found);
+        self.open_found(request, &found, flags).await
+    }
+
+    /// `None` if the file has gone.
+    async fn open_found(
+        &self,
+        request: &Request,
+        found: &Attr,
+        flags: OpenFlags,
+    ) -> Result<Option<(Attr, abi::OpenOut)>> {
+        self.caches.looked_up(found.ino.into(), found);
         let opened = self.open_file(request, found.ino, flags).await;
         if opened.is_err() {
             self.caches.forgotten(found.ino.into(), 1);

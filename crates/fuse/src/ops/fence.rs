@@ -102,6 +102,15 @@ impl Filesystem {
         outcome
     }
 
+    /// The same for a change that is made while a request is served that is none itself.
+    pub(super) async fn as_callers_change<T>(
+        &self,
+        request: &Request,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.client.only_in(self.admit(request, Author::Caller).await?, pin!(change)).await
+    }
+
     /// For a read-only node. Handles are let through: one that can write is older than that setting, and
     /// may have stores to save.
     pub fn refuse_change(&self, request: &Request, op: &Op) -> bool {

@@ -62,6 +62,7 @@ impl Filesystem {
             let occasion = Occasion::Found { needs_spare: false };
             return self.answer_entry(request, name, None, occasion, &[]);
         }
+        self.expect_link(request).await;
         self.caches.follow_retry(request, name).await;
         let overtaken_by = self.overtaken_by(request, name).await;
         let may_end_turn = self.may_end_turn(request, name).await;
@@ -102,10 +103,13 @@ impl Filesystem {
     /// Answers a lookup, and gives what it has found.
     async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result<Option<Ino>> {
         let since = self.caches.now();
-        let found = match self.confirmed_busy_directory(request, name) {
+        let mut found = match self.confirmed_busy_directory(request, name) {
             None => self.client.lookup(request.ino, name).await?,
             confirmed => confirmed,
         };
+        if found.is_none() && self.second_opens.expects(request, name) {
+            found = Box::pin(self.make_in_lookup(request, name)).await?;
+        }
         if let Some(found) = &found {
             self.prepare_last_try(request, found).await;
         }
@@ -153,7 +157,7 @@ impl Filesystem {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
             None => None,
         };
-        let may_wait = attr.is_some_and(|it| self.client.may_wait_for_writer(it.ino));
+        let may_wait = attr.is_some_and(|it| self.may_wait_for_writer(it.ino));
         let depends_on_call =
             |it: &Attr| may_wait || self.caches.id_depends_on_call(request, name, it);
         if let Some(found) = attr.filter(depends_on_call) {
@@ -192,6 +196,11 @@ impl Filesystem {
             return Err(Errno::NOMEM);
         }
         if let Some(dir) = attr.filter(|it| self.would_make_rival(it.ino)) {
+            // That mover may be waiting for this thread, to drop the name of what it has replaced.
+            if self.caches.door.is_restorer(request.pid) {
+                let occasion = Occasion::Found { needs_spare: false };
+                return self.answer_entry(request, name, None, occasion, &[]).map(|()| None);
+            }
             Box::pin(self.outwait_mover(dir.ino)).await;
             return Box::pin(self.find(request, name, may_pause)).await;
         }
@@ -276,7 +285,7 @@ impl Filesystem {
             self.caches.victims.borrow_mut().told_thread(request.pid, place, meaning);
         }
         let trusted = trusted
-            .filter(|_| !self.caches.is_spare(node) && !self.client.may_wait_for_writer(attr.ino));
+            .filter(|_| !self.caches.is_spare(node) && !self.may_wait_for_writer(attr.ino));
         // `AT_STATX_DONT_SYNC` takes a file's attributes to be as good as its name.
         let trusted = trusted
             .filter(|_| attr.kind == Kind::Dir || self.client.cached_attr(attr.ino).is_some());

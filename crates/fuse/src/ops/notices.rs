@@ -138,7 +138,7 @@ impl Filesystem {
             return;
         }
         match self.stack_of(request).await {
-            Some(stack) if stack.walks_without_locks() => {
+            Some(stack) if stack.walks_without_locks() || stack.searches_layer() => {
                 // In the new parent a spare id serves any walk that can be kept from staying in it.
                 let may_stay =
                     stack.opens_path_only() || self.refusals.may_be_last_try(request.pid);

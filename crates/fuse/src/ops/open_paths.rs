@@ -101,7 +101,7 @@ impl Filesystem {
         let earlier = join_all(files.iter().filter_map(queue));
         self.host().spawn(async move {
             earlier.await;
-            for file in files.into_iter().filter(|it| this.client.may_wait_for_writer(*it)) {
+            for file in files.into_iter().filter(|it| this.may_wait_for_writer(*it)) {
                 // Our thread would wait for the file's lock with the directory's, behind a write that waits for a dead node.
                 let _either_way = this.client.await_rivals(file).await;
             }
