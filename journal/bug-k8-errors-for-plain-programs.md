@@ -45,3 +45,9 @@ And a notice's 2 s is a choice between a late `getcwd` and a wait for the mover'
 ## Later
 
 **An overlay's lookup** of the old name gave `EINTR`, since an overlay may walk with a lock, and so was not checked against notices. `ovl_lookup` holds none in the layer, so it now is. `workplaces::*_an_overlay_looks_up_its_old_name` demands one try, and failed before.
+
+**With no notice,** as after a lapse, a walk can only be made to start again. `ESTALE` was tried on Linux 7.3, and dropped the name. But that kernel keeps it for `ECHILD`, after which `fs/namei.c` repeats a walk with references.
+The second walk waits in its first `GETATTR` until the move has been followed. If the kernel had already repeated the walk, because a name or a mount changed in its first microseconds, the program sees `ECHILD` where it saw `EINTR`.
+`workplaces::a_working_directorys_old_name_is_absent_*` failed before, and is expected to fail before 7.3.
+
+**`fchdir`** of a last try's descriptor is still refused. `workplaces::a_moving_directory_that_a_last_try_has_opened_can_be_entered` is expected to fail.

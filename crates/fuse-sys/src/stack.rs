@@ -92,6 +92,12 @@ impl Stack {
         self.0.contains(" fuse_atomic_open+") && !self.0.contains(" ovl_")
     }
 
+    /// Whether that is a program's own walk, and not what a change looks up under a lock.
+    pub fn is_in_restartable_walk(&self) -> bool {
+        [" link_path_walk", " path_lookupat", " path_openat"].iter().any(|it| self.0.contains(it))
+            && !self.0.contains(" ovl_")
+    }
+
     /// Whether an overlay is looking for a name in a layer, in which it then holds no lock.
     pub fn searches_layer(&self) -> bool {
         self.0.contains(" ovl_lookup+")

@@ -103,6 +103,7 @@ pub struct Filesystem {
     refusals: create::Refusals,
     second_opens: second_opens::SecondOpens,
     lockers: stalled::Lockers,
+    restarts: workplaces::Restarts,
     orphans: orphans::Orphans,
     cached_writes: cached_writes::CachedWrites,
     flusher: flusher::Flusher,
@@ -162,6 +163,7 @@ impl Filesystem {
             turns: turns::Turns::default(),
             open_paths: open_paths::OpenPaths::default(),
             strays: RefCell::default(),
+            restarts: workplaces::Restarts::default(),
             second_opens: second_opens::SecondOpens::default(),
             lockers: stalled::Lockers::default(),
             orphans: orphans::Orphans::default(),
@@ -252,6 +254,7 @@ impl Filesystem {
                 filesystem.forget_closed_paths();
                 filesystem.forget_followed_strays();
                 filesystem.refusals.sweep(caches.host.now());
+                filesystem.restarts.sweep(caches.host.now());
                 let may_be_last_try = |thread| filesystem.refusals.may_be_last_try(thread);
                 filesystem.turns.retain(may_be_last_try);
                 filesystem.second_opens.retain(may_be_last_try);

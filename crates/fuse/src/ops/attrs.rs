@@ -128,6 +128,7 @@ impl Filesystem {
             self.refuse_move_into_removed(request, &attr).await?;
             self.keep_out_of_spares(request, false).await?;
             self.hold_link(request).await?;
+            self.hold_restarted_walk(request).await;
             self.await_turn(request).await;
             self.heed_notices(request).await;
             self.caches.unbarred(request).await;

@@ -26,7 +26,7 @@ pub(super) const CREATE_TRIES: usize = 64;
 /// A live writer gives its token back sooner, and then the caller need not be sent back.
 pub(super) const WRITER_LIMIT: Duration = Duration::from_secs(1);
 /// Longer than any request may keep a thread between its two tries.
-const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
+pub(super) const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
 /// The threads that have lately been given `ESTALE`, when, and for which inode. The kernel may not hide another from them.
 pub(super) struct Refusals {

@@ -5,15 +5,28 @@
 //! So each such reply is first put to [`Filesystem::would_strand`]. Its call is otherwise answered as of
 //! before the move, if a notice vouches for that, or told to try again.
 
+use std::cell::RefCell;
+
 use baton_fuse_proto::request::{Node, Request};
 use baton_fuse_sys::{init, stack::Stack};
+use baton_host::{Map, Time};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name},
     timing::PUSH_LIMIT,
 };
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, create::REFUSAL_MEMORY};
+
+/// The threads whose walks have lately been started again, when, and for which directory's move.
+#[derive(Default)]
+pub(super) struct Restarts(RefCell<Map<u32, (Time, Ino)>>);
+
+impl Restarts {
+    pub fn sweep(&self, now: Time) {
+        self.0.borrow_mut().retain(|_, (at, _)| now - *at < REFUSAL_MEMORY);
+    }
+}
 
 impl Filesystem {
     /// Whether the directory lives on, and a program works there. If not, none enters it before the
@@ -67,8 +80,31 @@ impl Filesystem {
             return Ok(caches.show_id(request, name, caches.own_node(ino)));
         }
         // The shard has the last word on a change.
-        let is_change = stack.is_some_and(|it| it.looks_up_name_to_change() || it.is_in_unlink());
-        is_change.then(|| caches.show_vouched(request, name)).flatten().map(Some).ok_or(Errno::INTR)
+        let shows = |sign: fn(&Stack) -> bool| stack.as_ref().is_some_and(sign);
+        if shows(|it| it.looks_up_name_to_change() || it.is_in_unlink())
+            && let Some(vouched) = caches.show_vouched(request, name)
+        {
+            return Ok(Some(vouched));
+        }
+        // A walk begins without references, and the kernel starts it again, once, after `ECHILD`.
+        if init::keeps_names_through_errors()
+            && shows(Stack::is_in_restartable_walk)
+            && self.restarts.0.borrow_mut().insert(request.pid, (self.host().now(), ino)).is_none()
+        {
+            caches.end_lifetime(request.ino).await;
+            return Err(Errno(libc::ECHILD));
+        }
+        Err(Errno::INTR)
+    }
+
+    /// Wait for this before telling the kernel a directory's attributes. A walk that was started again holds no name yet.
+    pub(super) async fn hold_restarted_walk(&self, request: &Request) {
+        let moved = self.restarts.0.borrow().get(&request.pid).map(|it| it.1);
+        if let Some(ino) = moved.filter(|it| self.caches.following(*it).is_some())
+            && self.stack_of(request).await.is_some_and(|it| it.walks_without_locks())
+        {
+            Box::pin(self.followed(ino, |_| false)).await;
+        }
     }
 
     /// The error for a lookup that the cluster has not answered. Older kernels would drop the name for `EIO`,
