@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    path::Path,
     sync::Barrier,
     thread,
     time::{Duration, Instant},
@@ -10,8 +11,9 @@ use std::{
 use baton_wire::timing::PUSH_LIMIT;
 
 use crate::{
-    common::{Cluster, jam::Listing, starved::restart_with_mock_proc},
+    common::{Cluster, jam::Listing, starved::{Starved, restart_with_mock_proc}},
     names::directory,
+    places::Program,
 };
 
 /// Far less than the 75 s after which a caller gives up on its shard.
@@ -67,4 +69,27 @@ fn two_mounts_that_rename_over_empty_directories_do_not_wait_for_each_other() {
     };
     let quick = (0..ROUNDS).filter(is_quick).count();
     assert!(quick > ROUNDS * 2 / 3, "{quick} were");
+}
+
+/// The first move keeps its kernel's locks while it waits for a starved walker on a third mount.
+#[test]
+fn a_move_that_meets_a_slow_one_is_followed() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 2);
+    cluster.sh("mkdir -p mnt/0/{wip/shot,final,draft/take,done}");
+    let [slow, other, third] = [0, 1, 2].map(|node| cluster.mount(node));
+    let _idlers = [&other, &third].map(|it| Program::within(&it.join("wip/shot")));
+    let idler = Program::within(&slow.join("draft/take"));
+    thread::scope(|scope| {
+        let stalled = Starved::on_its_processor(&cluster);
+        assert!(!third.join("wip/absent").exists());
+        scope.spawn(|| fs::rename(slow.join("wip/shot"), slow.join("final/shot")).unwrap());
+        thread::sleep(PUSH_LIMIT * 3 / 2);
+        scope.spawn(|| {
+            fs::rename(other.join("draft/take"), other.join("done/take")).unwrap();
+            assert_eq!(idler.path(&slow), Path::new("done/take"));
+        });
+        thread::sleep(PUSH_LIMIT * 2);
+        drop(stalled);
+    });
 }

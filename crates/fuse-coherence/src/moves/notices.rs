@@ -111,6 +111,11 @@ impl Caches {
             .min()
     }
 
+    pub fn has_old_notice(&self, ino: Ino) -> bool {
+        let is_old = |it: &Notice| it.ino == ino && self.host.now() - it.since >= PUSH_LIMIT;
+        self.places.borrow().notices.values().any(is_old)
+    }
+
     pub fn has_notice(&self, notice: u64) -> bool {
         self.places.borrow().notices.contains_key(&notice)
     }

@@ -15,12 +15,17 @@ use baton_wire::{
     timing::PUSH_LIMIT,
     token::Lasting,
 };
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    channel::oneshot,
+    future::{Shared, join_all},
+};
 
 use super::{Filesystem, Result, turns::Move};
 
 /// By then a mover that has failed has lost its lease, and one that has not will still push its move.
 const NOTICE_LASTS: Duration = Duration::from_secs(30);
+const RENEW_EVERY: Duration = Duration::from_secs(PUSH_LIMIT.as_secs() / 2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Our own notices of a rename, and what settles each. That lets the next mover go, so it comes only
@@ -29,6 +34,8 @@ pub(super) struct Given {
     client: Client,
     host: Host,
     unsettled: Vec<(Ino, Lasting)>,
+    /// Dropping it ends their renewal.
+    _lasts: oneshot::Sender<()>,
     /// Counts this mount as one that has a turn.
     pub mover: Option<Rc<()>>,
     /// The claim under which they were given.
@@ -54,12 +61,31 @@ impl Drop for Given {
     }
 }
 
+/// Others soon take a notice for a failed mover's. So a mover that is merely slow gives new ones until it is over.
+async fn renew(client: Client, host: Host, (ino, to): Move, rank: u64, over: Shared<oneshot::Receiver<()>>) {
+    while host.timeout(RENEW_EVERY, over.clone()).await.is_err() {
+        let (client, over) = (client.clone(), over.clone());
+        host.spawn(async move {
+            let settlement = client.give_notice(ino, to, rank).await;
+            let _dropped = over.await;
+            client.push(ino, settlement).await;
+        });
+    }
+}
+
 impl Filesystem {
     pub(super) async fn give_notices(&self, moves: &[Move], rank: u64) -> Given {
         let notices = moves
             .iter()
             .map(async |&(ino, to)| (ino, self.client.give_notice(ino, to, rank).await));
+        let (_lasts, over) = oneshot::channel();
+        let over = over.shared();
+        // A claim stops every mover in the cluster, so only one that is waiting for its turn is renewed.
+        for it in moves.iter().filter(|(ino, _)| *ino != Ino::ROOT) {
+            self.host().spawn(renew(self.client.clone(), self.host().clone(), *it, rank, over.clone()));
+        }
         Given {
+            _lasts,
             client: self.client.clone(),
             host: self.host().clone(),
             unsettled: join_all(notices).await,

@@ -143,6 +143,8 @@ impl Filesystem {
         Rc::strong_count(&self.movers) > 1
             && self.caches.first_rival(|ino| ino == dir).is_some()
             && !self.caches.keeps_id(dir)
+            // Its mover may be waiting for this very lookup.
+            && !self.caches.has_old_notice(dir)
     }
 
     pub(super) async fn outwait_mover(&self, dir: Ino) {
