@@ -48,6 +48,7 @@ And a notice's 2 s is a choice between a late `getcwd` and a wait for the mover'
 
 **With no notice,** as after a lapse, a walk can only be made to start again. `ESTALE` was tried on Linux 7.3, and dropped the name. But that kernel keeps it for `ECHILD`, after which `fs/namei.c` repeats a walk with references.
 The second walk waits in its first `GETATTR` until the move has been followed. If the kernel had already repeated the walk, because a name or a mount changed in its first microseconds, the program sees `ECHILD` where it saw `EINTR`.
+A first version restarted our own thread too, which then waited for the move that it was to make.
 `workplaces::a_working_directorys_old_name_is_absent_*` failed before, and is expected to fail before 7.3.
 
 **`fchdir`** of a last try's descriptor is still refused. `workplaces::a_moving_directory_that_a_last_try_has_opened_can_be_entered` is expected to fail.

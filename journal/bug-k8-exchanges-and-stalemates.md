@@ -50,6 +50,10 @@ An uncontended rename waits for no more messages than before.
 and after 2 s one goes on unfollowed, which is [the departure for a kept lock](bug-k8-dot-dot-is-the-old-parent.md#what-no-daemon-can-mend-a-lock-that-is-kept). So it is beside a mount of 0.2.0, and for a trial node's hidden callers.
 A mount that has missed moves while out of touch can have a ring, and drops one name for a moment as it catches up.
 
+**A slow mover now renews its notices** every second, until it has been followed (K8+b). Others wait for it as long, and for 2 s more if it fails. A lookup still waits only 2 s, since the mover may be waiting for that.
+A claim that has its turn is not renewed: behind a kept lock it would stop every move in the cluster. So a mover that is paused, or stuck between its claim and its request, can still meet another, as can one that has been waited for 20 s.
+`crossings::a_move_that_meets_a_slow_one_is_followed` failed before.
+
 ## The mover's own mount
 
 A lookup that was past the parent at the commit was told that the old name had gone, while the rename still waited for other mounts. `getcwd` failed there until the reply, in 2 runs of 3 of a hundred renames.

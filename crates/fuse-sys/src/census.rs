@@ -14,7 +14,7 @@ use crate::{
     caller::{self, State, TICKS_OUTSIDE},
     look::Subject,
     processes::{self, FileId},
-    stack,
+    stack::{self, Progress},
 };
 
 /// The kernel calls the first through a table, but may leave it by a jump.
@@ -47,6 +47,7 @@ pub struct Suspect {
     /// Its finished reads and its clock ticks outside the kernel, when it was first found awake.
     counts: Option<(Option<u64>, u64)>,
     looks_on_cpu: u32,
+    unseen_since: Option<Duration>,
 }
 
 /// Only a thread that waits for a request of its own can be in a read and seem idle.
@@ -63,18 +64,20 @@ pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
 }
 
 /// Those that may have passed a check of permissions unasked, and have yet to take that step.
-pub fn still_in_step(suspects: Vec<Suspect>) -> Vec<Suspect> {
-    let is_in_step = |it: &Suspect| stack::is_put_off_in_step(it.thread);
-    let (mut left, others): (Vec<_>, Vec<_>) = suspects.into_iter().partition(is_in_step);
-    // A thread on a CPU shows nothing, and may have been put there just now. So it takes two looks in a row.
-    thread::sleep(LOOK_EVERY);
-    left.extend(others.into_iter().filter(is_in_step));
-    left
+pub fn still_in_step(mut suspects: Vec<Suspect>) -> Vec<Suspect> {
+    suspects.retain_mut(|it| {
+        let progress = Progress::at_worst(stack::progress_of_unseen_step(Subject(it.thread)));
+        progress.is_unfinished(&mut it.unseen_since)
+    });
+    if !suspects.is_empty() {
+        thread::sleep(LOOK_EVERY);
+    }
+    suspects
 }
 
 impl Suspect {
     pub fn new(thread: u32) -> Self {
-        Self { thread, counts: None, looks_on_cpu: 0 }
+        Self { thread, counts: None, looks_on_cpu: 0, unseen_since: None }
     }
 
     pub fn look(&mut self, file: FileId) -> Sight {

@@ -186,7 +186,7 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
 }
 
 /// Those on this connection's mount, of every thread that we can see.
-pub fn working_directories(connection: u32) -> Vec<Ino> {
+pub fn working_directories(connection: u32) -> io::Result<Vec<Ino>> {
     let of = |thread| {
         let (path, flags) = (format!("/proc/{thread}/cwd"), AtFlags::STATX_DONT_SYNC);
         let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
@@ -195,22 +195,29 @@ pub fn working_directories(connection: u32) -> Vec<Ino> {
     };
     let mut found = Vec::new();
     with_newcomers("/proc", |process| {
-        with_newcomers(&format!("/proc/{process}/task"), |thread| found.extend(of(thread)));
-    });
-    found
+        let visit = |thread| {
+            found.extend(of(thread));
+            Ok(())
+        };
+        match unless_gone(with_newcomers(&format!("/proc/{process}/task"), visit)) {
+            Err(error) if !is_refusal(&error) => Err(error),
+            _ => Ok(()),
+        }
+    })?;
+    Ok(found)
 }
 
 /// Also visits those that are born meanwhile, since a parent may hand its directory down and leave it.
-fn with_newcomers(dir: &str, mut visit: impl FnMut(u32)) {
+fn with_newcomers(dir: &str, mut visit: impl FnMut(u32) -> io::Result<()>) -> io::Result<()> {
     let mut seen = BTreeSet::new();
     for _ in 0..WALK_TRIES {
         let before = seen.len();
-        let listed = numbers_in(dir).unwrap_or_default();
-        listed.into_iter().filter(|it| seen.insert(*it)).for_each(&mut visit);
+        numbers_in(dir)?.into_iter().filter(|it| seen.insert(*it)).try_for_each(&mut visit)?;
         if seen.len() == before {
-            return;
+            break;
         }
     }
+    Ok(())
 }
 
 /// The files that the process has mapped. It seems to have none if it is hidden.

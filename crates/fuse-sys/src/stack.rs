@@ -15,6 +15,8 @@ use crate::{
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// Hundreds of times the processor time that the kernel needs to act on a reply.
+const ACTING_TAKES: Duration = Duration::from_millis(1);
 
 /// The names of the functions that a thread is in.
 pub struct Stack(String);
@@ -161,6 +163,16 @@ pub enum Progress {
 }
 
 impl Progress {
+    /// `unseen_since` is the thread's processor time at the first of the looks in a row that have found it running.
+    pub fn is_unfinished(self, unseen_since: &mut Option<Duration>) -> bool {
+        if let Self::Running(used) = self {
+            return used < *unseen_since.get_or_insert(used) + ACTING_TAKES;
+        }
+        // If it is put off again in the midst, that shows.
+        *unseen_since = None;
+        self == Self::MayBeWaking
+    }
+
     /// A thread that cannot be seen may still have our reply in hand.
     pub fn at_worst(seen: Seen<Self>) -> Self {
         seen.unwrap_or_else(|it| if it == Unseen::Gone { Self::MovedOn } else { Self::MayBeWaking })
@@ -215,11 +227,23 @@ fn waits_for_listings_buffer(thread: Subject) -> Seen<bool> {
 /// The same for the step that follows a check of a directory's permissions: to find a name there, and ask
 /// about it, or to enter. Neither waits for a lock while it has the name in hand.
 pub fn progress_of_step(thread: Subject) -> Seen<Progress> {
+    progress_through(thread, is_in_step)
+}
+
+/// The same for such a step on any file system, by a thread that has no reply to act on.
+pub fn progress_of_unseen_step(thread: Subject) -> Seen<Progress> {
+    match progress_through(thread, |it| is_in_step(it) && !it.contains(" request_wait_answer")) {
+        Err(Unseen::Hidden) => Ok(Progress::MovedOn),
+        seen => seen,
+    }
+}
+
+fn progress_through(thread: Subject, is_there: fn(&str) -> bool) -> Seen<Progress> {
     if state_of(thread)? != 'R' {
         return Ok(Progress::MovedOn);
     }
     match thread.read("stack") {
-        Ok(stack) if is_in_step(&stack) => Ok(Progress::MayBeWaking),
+        Ok(stack) if is_there(&stack) => Ok(Progress::MayBeWaking),
         Ok(stack) => elsewhere(thread, &stack),
         Err(Unseen::Hidden) => Ok(Progress::MovedOn),
         Err(unseen) => Err(unseen),
@@ -263,12 +287,6 @@ fn sleeping_changer(stack: &str) -> Changer {
     } else {
         Changer::MayBeAtWork
     }
-}
-
-/// Whether the thread is waiting for a processor in such a step, on any file system, and not to act on a reply.
-pub fn is_put_off_in_step(thread: u32) -> bool {
-    let is_there = |stack: String| is_in_step(&stack) && !stack.contains(" request_wait_answer");
-    state(thread) == Some('R') && caller::read(thread, "stack").is_some_and(is_there)
 }
 
 /// Whether a thread of ours is asleep in the kernel, and not for a reply. True also if it cannot be seen.

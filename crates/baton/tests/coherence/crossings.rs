@@ -1,7 +1,8 @@
 //! Changes that keep their kernel's locks until other mounts have followed them.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
+    os::unix::fs::PermissionsExt,
     path::Path,
     sync::Barrier,
     thread,
@@ -14,6 +15,7 @@ use crate::{
     common::{Cluster, jam::Listing, starved::{Starved, restart_with_mock_proc}},
     names::directory,
     places::Program,
+    rounds,
 };
 
 /// Far less than the 75 s after which a caller gives up on its shard.
@@ -69,6 +71,24 @@ fn two_mounts_that_rename_over_empty_directories_do_not_wait_for_each_other() {
     };
     let quick = (0..ROUNDS).filter(is_quick).count();
     assert!(quick > ROUNDS * 2 / 3, "{quick} were");
+}
+
+/// The kernel checks the moved directory's permissions while it has both parents' locks.
+#[test]
+fn a_move_that_loses_to_a_chmod_and_a_removal_finds_nothing() {
+    let cluster = Cluster::up();
+    cluster.sh("mkdir mnt/0/{todo,done}");
+    rounds(|round| {
+        let at = |node: usize, dir| cluster.mount(node).join(format!("{dir}/{round}"));
+        fs::create_dir(at(0, "todo")).unwrap();
+        fs::set_permissions(at(1, "todo"), Permissions::from_mode(0o700)).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| fs::remove_dir(at(1, "todo")));
+            thread::sleep(Duration::from_micros(round % 8 * 100));
+            let error = fs::rename(at(0, "todo"), at(0, "done")).err().and_then(|it| it.raw_os_error());
+            assert!(matches!(error, None | Some(libc::ENOENT)), "error {error:?}");
+        });
+    });
 }
 
 /// The first move keeps its kernel's locks while it waits for a starved walker on a third mount.

@@ -19,8 +19,9 @@ use rustix::{
 
 use crate::{
     Progress,
+    attributes::LOOKS,
     common::{
-        Cluster,
+        Cluster, rise_of, within,
         starved::{Starved, restart_with_mock_proc},
     },
     jams::while_starving,
@@ -301,4 +302,44 @@ fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
         has_asked.recv().unwrap();
         fs::rename(there.join("blue"), there.join("green")).unwrap();
     });
+}
+
+#[test]
+fn an_unlink_of_a_file_that_keeps_a_name_waits_for_the_helper_that_raises_its_count() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 0);
+    let [here, there] = directory(&cluster, 0);
+    fs::write(here.join("first"), "").unwrap();
+    fs::hard_link(there.join("first"), there.join("second")).unwrap();
+    let (file, slow) = (File::open(here.join("first")).unwrap(), cluster.dir().join("slow-door"));
+    fs::write(&slow, "").unwrap();
+    thread::scope(|scope| {
+        let remover = scope.spawn(|| fs::remove_file(here.join("first")).unwrap());
+        thread::sleep(Duration::from_secs(3));
+        let has_gone_on = remover.is_finished();
+        fs::remove_file(slow).unwrap();
+        assert!(!has_gone_on, "the kernel has lowered a count that had not been raised");
+    });
+    linkat(&file, "", CWD, here.join("third"), AtFlags::EMPTY_PATH).unwrap();
+}
+
+/// The parent's attributes have had a lifetime, so such a thread may have been let in with no request.
+#[test]
+fn a_move_waits_for_a_stranger_that_is_on_a_processor_and_does_not_get_on() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 0);
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir(there.join("blue")).unwrap();
+    let (dir, _idler) = (File::open(&here).unwrap(), Program::within(&here.join("blue")));
+    let asks = || rise_of(&cluster, LOOKS, || (0..100).for_each(|_| drop(dir.metadata())));
+    within(Duration::from_secs(60), || (asks() < 50).then_some(()));
+    let stall = || {
+        let stalled = Starved::on_its_processor(&cluster);
+        let mover = thread::spawn(move || fs::rename(there.join("blue"), there.join("green")));
+        thread::sleep(Duration::from_secs(1));
+        assert!(!mover.is_finished());
+        drop(stalled);
+        mover.join().unwrap().unwrap();
+    };
+    thread::scope(|scope| drop(scope.spawn(stall)));
 }

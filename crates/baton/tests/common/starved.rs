@@ -6,14 +6,18 @@ use std::{fs, path::PathBuf};
 use super::Cluster;
 
 /// Restarts the node so that files below the cluster's directory stand in for those of `/proc`.
-/// While it has one called `busy`, each scan of `/proc` takes as long as on a busy machine.
+/// While it has one called `busy`, each scan of `/proc` takes as long as on a busy machine. While it has one called
+/// `slow-door`, the threads that knock do not wake.
 pub fn restart_with_mock_proc(cluster: &Cluster, node: usize) {
     cluster.sh(&format!(
         r#"cc -shared -fPIC -o proc.so -DTOP="\"$PWD\"" -x c - <<'END'
             #define _GNU_SOURCE
             #include <dlfcn.h>
+            #include <errno.h>
+            #include <stdarg.h>
             #include <stdio.h>
             #include <string.h>
+            #include <sys/prctl.h>
             #include <sys/syscall.h>
             #include <unistd.h>
             int open64(const char *path, int flags, int mode) {{
@@ -27,6 +31,20 @@ pub fn restart_with_mock_proc(cluster: &Cluster, node: usize) {
                 void *(*next)(const char *) = dlsym(RTLD_NEXT, "opendir");
                 if (!strcmp(path, "/proc") && !access(TOP "/busy", F_OK)) usleep(250000);
                 return next(path);
+            }}
+            long syscall(long number, ...) {{
+                static long (*next)(long, ...);
+                long args[6];
+                char name[16];
+                va_list list;
+                va_start(list, number);
+                for (int i = 0; i < 6; i++) args[i] = va_arg(list, long);
+                if (!next) next = dlsym(RTLD_NEXT, "syscall");
+                long outcome = next(number, args[0], args[1], args[2], args[3], args[4], args[5]), error = errno;
+                if (number == SYS_futex && !prctl(PR_GET_NAME, name) && !strcmp(name, "fuse-door"))
+                    while (!access(TOP "/slow-door", F_OK)) usleep(1000);
+                errno = error;
+                return outcome;
             }}
 END
         baton dev kill . {node}; LD_PRELOAD=$PWD/proc.so baton dev restart . {node}"#

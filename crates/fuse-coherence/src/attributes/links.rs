@@ -13,6 +13,7 @@ use baton_host::race;
 use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
+    timing::PATIENCE,
 };
 
 use crate::{Caches, STEP_LIMIT};
@@ -55,7 +56,10 @@ impl Caches {
         });
         // A knock that lands makes void every reply that was on its way.
         let raise = async { while self.knock(ino).await.is_some_and(|seen| seen.links < 2) {} };
-        let _ = self.host.timeout(STEP_LIMIT, raise).await;
+        // The change stands, so it cannot fail. And the knock may wait for a read that waits for the caller's locks.
+        if self.host.timeout(PATIENCE, raise).await.is_err() {
+            tracing::warn!(%ino, "the kernel may refuse a link to this file until it next asks about it");
+        }
     }
 
     /// Call it with the reply. The kernel has subtracted once the caller has moved on, or has let go of `dir`.

@@ -75,15 +75,13 @@ impl Caches {
     async fn fetch_permissions(self: &Rc<Self>, node: Node, attr: &Attr) -> Option<Permissions> {
         let seen = if attr.kind != Kind::Dir && !self.is_spare(node) {
             self.knock(attr.ino).await
+        } else if self.door.can_open_inodes() {
+            // A walk could need a lock that the caller has.
+            self.door.visit_id(node).await
         } else {
             let visit = self.path_of(node).map(|path| self.door.visit(path));
-            let seen = OptionFuture::from(visit).await.flatten().filter(|it| it.ino == attr.ino);
-            // Opening it by its id ends its name's lifetime.
-            if seen.is_some() && self.following(attr.ino).is_none() {
-                seen
-            } else {
-                self.door.visit_id(node).await
-            }
+            let seen = OptionFuture::from(visit).await.flatten();
+            seen.filter(|it| it.ino == attr.ino && self.following(attr.ino).is_none())
         };
         Some(seen?.permissions)
     }

@@ -35,8 +35,11 @@ impl Caches {
 
     async fn working_directories(&self) -> Vec<Ino> {
         let connection = self.watch.borrow().connection();
-        let found = self.survey_threads.run(move |_| processes::working_directories(connection));
-        found.await.unwrap_or_default()
+        match self.survey_threads.run(move |_| processes::working_directories(connection)).await {
+            Some(Ok(found)) => found,
+            // Somebody may work in any of them.
+            _ => self.nodes.borrow().directories().into_iter().map(|it| self.ino_of(it)).collect(),
+        }
     }
 
     /// This mount has been out of touch.

@@ -32,8 +32,6 @@ use crate::{
 /// How soon, and at last how often, a thread that is being waited for is looked at.
 const LOOK_FIRST: Duration = Duration::from_millis(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// Hundreds of times the processor time that the kernel needs to act on a reply.
-const ACTING_TAKES: Duration = Duration::from_millis(1);
 /// A thread that others have been waiting for this long is [lent a processor](nudge).
 pub(crate) const NUDGE_AFTER: Duration = Duration::from_millis(500);
 
@@ -57,7 +55,6 @@ struct Reply {
     gifts: Gifts,
     /// The recorded lifetimes allow for a landing up to [`WAKE_MARGIN`] after this.
     allowed_from: Time,
-    /// The thread's processor time at the first of the looks in a row that have found it running, with no sign of it.
     unseen_since: Option<Duration>,
     /// The last look found it asleep, with the reply still in hand.
     is_stuck: bool,
@@ -356,16 +353,7 @@ impl Caches {
         };
         reply.is_stuck =
             progress == Progress::MayBeWaking && caller::state(thread) != Some(State::Runnable);
-        // If it is put off again in the midst, that shows.
-        let is_in_hand = match progress {
-            Progress::Running(used) => {
-                used < *reply.unseen_since.get_or_insert(used) + ACTING_TAKES
-            }
-            _ => {
-                reply.unseen_since = None;
-                progress == Progress::MayBeWaking
-            }
-        };
+        let is_in_hand = progress.is_unfinished(&mut reply.unseen_since);
         drop(in_hand);
         if !is_in_hand {
             self.has_landed(thread);

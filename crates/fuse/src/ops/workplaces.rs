@@ -88,6 +88,7 @@ impl Filesystem {
         }
         // A walk begins without references, and the kernel starts it again, once, after `ECHILD`.
         if init::keeps_names_through_errors()
+            && !caches.door.is_thread(request.pid)
             && shows(Stack::is_in_restartable_walk)
             && self.restarts.0.borrow_mut().insert(request.pid, (self.host().now(), ino)).is_none()
         {
