@@ -10,6 +10,7 @@ use std::{
 };
 
 use baton_wire::timing::PUSH_LIMIT;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::{
     common::{Cluster, jam::Listing, starved::{Starved, restart_with_mock_proc}},
@@ -102,7 +103,7 @@ fn a_move_that_meets_a_slow_one_is_followed() {
     let idler = Program::within(&slow.join("draft/take"));
     thread::scope(|scope| {
         let stalled = Starved::on_its_processor(&cluster);
-        assert!(!third.join("wip/absent").exists());
+        statx(CWD, third.join("wip"), AtFlags::STATX_FORCE_SYNC, StatxFlags::MODE).unwrap();
         scope.spawn(|| fs::rename(slow.join("wip/shot"), slow.join("final/shot")).unwrap());
         thread::sleep(PUSH_LIMIT * 3 / 2);
         scope.spawn(|| {
