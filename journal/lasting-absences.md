@@ -1,4 +1,4 @@
-# Lasting absences
+# Lasting absences (removed)
 
 **Problem.** A `shot` task makes 600 misses, of about 330 names. Listings renew the names that exist, but no reply can renew a negative dentry.
 With a task every 2 s each absence has lapsed, so about 300 lookups a task remained once attributes had lifetimes.
@@ -33,3 +33,10 @@ There are none before Linux 6.2, or beyond 1,024 in a directory and about 35,000
 
 **Tests.** `coherence/absences.rs`. With the bar and the successor's eviction taken out, those for a recall and a crash found none of 100 new names.
 The one for a stopped daemon still passed, since the eviction won its race. It now holds the directory's lock as well.
+
+## Why they were removed
+
+That minute's wait was a bug, and the lifetime is its only bound: an eviction needs the directory's lock, and a new epoch would drop the names of working directories too.
+So absences end inside the window again, which gives back the gain above: about 28% more requests for a task. The commit is "Give absences no lifetime beyond the window". A successor still evicts those that a crashed 0.3.0 has left.
+
+`absences::a_kept_lock_holds_up_no_walk_through_a_searched_directory_for_long` failed before.

@@ -16,7 +16,7 @@ use baton_wire::fs::{Attr, Entry, Kind, Name, Timestamp};
 
 use crate::{
     Caches, WAKE_MARGIN,
-    dentry::{names::Lease, negative, unrest::News},
+    dentry::{names::Lease, unrest::News},
     ttl::in_flight::Gifts,
 };
 
@@ -99,32 +99,25 @@ impl Lifetimes<'_> {
             && !self.caches.is_spare(dir)
             && !self.caches.retries.borrow().withholds((dir, name));
         let trusted = self.if_followed(trusted).filter(|_| is_safe);
-        let is_lasting = entry.is_none()
-            && trusted.is_some()
-            && names.missed(dir, self.now)
-            && self.caches.make_lasting((dir, name));
-        // Any other name that is missed for the first time is most likely about to be created.
-        let worthwhile = entry.is_some() || is_lasting || names.was_sought(dir, name);
+        // A name that is missed for the first time is most likely about to be created.
+        let worthwhile = entry.is_some() || names.was_sought(dir, name);
         let Some(until) = trusted.filter(|_| worthwhile) else {
             entry.inspect(|entry| names.supersede((dir, name), *entry));
             return Duration::ZERO;
         };
         let absent_until = if entry.is_none() { until } else { Time::default() };
         let was_found = matches!(news, News::Found(_));
-        let sweeps_left = if is_lasting { negative::SWEEPS } else { 0 };
         names.record(
             dir,
             name,
-            Lease { until, absent_until, sweeps_left, entry, was_found, ..Lease::default() },
+            Lease { until, absent_until, entry, was_found, ..Lease::default() },
         );
         if let Some(file) = entry.filter(|entry| entry.kind != Kind::Dir) {
             self.caches
                 .with_inode(file.ino, |inode| inode.aliases.lease((dir, name), self.caches.now()));
         }
         self.gifts.borrow_mut().names.push(((dir, name.clone()), entry.is_none()));
-        self.gifts.borrow_mut().is_lasting |= is_lasting;
-        let short = self.until(until);
-        if is_lasting { negative::LIFETIME } else { short }
+        self.until(until)
     }
 
     /// Writes the reply. If it has become too late for its lifetimes, `without` is sent instead.

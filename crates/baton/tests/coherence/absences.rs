@@ -1,4 +1,4 @@
-//! Absences that the kernel keeps for longer than a window.
+//! Absences that the kernel keeps.
 
 use std::{
     fs::{self, File},
@@ -40,13 +40,12 @@ fn search(dir: &File) -> usize {
     (0..NAMES).filter(exists).count()
 }
 
-/// A directory of whose names the first mount's kernel has lasting absences, and its paths on the first two mounts.
+/// A directory of whose names the first mount's kernel has absences, and its paths on the first two mounts.
 fn searched_directory(cluster: &Cluster) -> (File, [PathBuf; 2]) {
     let paths = directory(cluster, 0);
     let dir = handle(&paths[0]);
     within(PATIENT, || {
         assert_eq!(search(&dir), 0);
-        thread::sleep(LIFETIME);
         let requests = rise_of(cluster, LOOKS, || assert_eq!(search(&dir), 0));
         (requests < NAMES as u64 || is_linux_before([6, 2])).then_some(())
     });
@@ -68,7 +67,23 @@ fn assert_all_found(dir: &File, release: impl FnOnce()) {
 }
 
 #[test]
-fn lasting_absences_are_not_used_after_a_recall_however_long_their_eviction_is_stuck() {
+fn a_kept_lock_holds_up_no_walk_through_a_searched_directory_for_long() {
+    let cluster = Cluster::up();
+    let (dir, [here, there]) = searched_directory(&cluster);
+    fs::create_dir(there.join("lib")).unwrap();
+    let _known = handle(&here.join("lib"));
+    // Absences used to last once their directory had been quiet for 5 s.
+    thread::sleep(Duration::from_secs(12));
+    (0..2).for_each(|_| assert_eq!(search(&dir), 0));
+    let _jam = Listing::of(&here);
+    make_names(&there);
+    let began = std::time::Instant::now();
+    statat(&dir, "lib", AtFlags::empty()).unwrap();
+    assert!(began.elapsed() < Duration::from_secs(30));
+}
+
+#[test]
+fn absences_are_not_used_after_a_recall_however_long_their_eviction_is_stuck() {
     let cluster = Cluster::up();
     let (dir, [here, there]) = searched_directory(&cluster);
     let jam = Listing::of(&here);
@@ -78,7 +93,7 @@ fn lasting_absences_are_not_used_after_a_recall_however_long_their_eviction_is_s
 }
 
 #[test]
-fn lasting_absences_are_not_used_during_or_after_a_stop_of_daemon_and_supervisor() {
+fn absences_are_not_used_during_or_after_a_stop_of_daemon_and_supervisor() {
     let cluster = Cluster::up();
     let (dir, [here, there]) = searched_directory(&cluster);
     // Or the eviction would win the race with the search.
@@ -95,7 +110,7 @@ fn lasting_absences_are_not_used_during_or_after_a_stop_of_daemon_and_supervisor
 }
 
 #[test]
-fn lasting_absences_do_not_outlive_a_reload() {
+fn absences_do_not_outlive_a_reload() {
     let cluster = Cluster::up();
     let (dir, [_, there]) = searched_directory(&cluster);
     cluster.dev("reload", &["0"]);
@@ -104,7 +119,7 @@ fn lasting_absences_do_not_outlive_a_reload() {
 }
 
 #[test]
-fn lasting_absences_do_not_outlive_a_crash_that_the_mount_survives() {
+fn absences_do_not_outlive_a_crash_that_the_mount_survives() {
     if is_linux_before([6, 9]) {
         return eprintln!("no mount survives a crash on this kernel");
     }

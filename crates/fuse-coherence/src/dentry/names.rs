@@ -7,15 +7,12 @@ use baton_host::{Map, Time};
 use baton_wire::fs::{Entry, Name};
 
 use super::{
-    negative::SWEEPS,
     unrest::{News, Unrest},
 };
 use crate::{AFTERLIFE, node_id::nodes};
 
 /// How many names are remembered as sought, at most.
 const SOUGHT_MAX: usize = 1 << 17;
-/// The most lasting absences in one directory. A recall waits until the kernel has dropped each.
-const LASTING_MAX: usize = 1024;
 /// A lookup this long after a directory's first is a second visit.
 const REVISIT_AFTER: Duration = Duration::from_secs(1);
 /// How long a visit is remembered.
@@ -66,8 +63,6 @@ pub struct Directory {
     absent_until: Time,
     /// How many of them are lasting, at most.
     pub lasting: usize,
-    /// A lookup has found nothing here since this mount last changed the directory.
-    has_missed: bool,
     unrest: Unrest,
     /// When a program first and last looked a name up here.
     visits: Option<(Time, Time)>,
@@ -128,14 +123,6 @@ impl Names {
     /// Whether a name is likely to be recalled.
     pub fn is_at_risk(&self, dir: Node, news: News, now: Time) -> bool {
         self.directories.get(&dir).is_some_and(|directory| directory.unrest.threatens(news, now))
-    }
-
-    /// Notes a miss. True if programs seem to be searching the directory, and nobody to be changing it.
-    pub fn missed(&mut self, dir: Node, now: Time) -> bool {
-        let directory = self.directories.entry(dir).or_default();
-        std::mem::replace(&mut directory.has_missed, true)
-            && directory.unrest.is_forgotten(now)
-            && directory.lasting < LASTING_MAX
     }
 
     /// One name is recalled. Gives its lease.
@@ -216,7 +203,6 @@ impl Names {
     pub fn changed_here(&mut self, dir: Node, now: Time) {
         let directory = self.directories.entry(dir).or_default();
         (directory.visits, directory.renew_until) = Default::default();
-        directory.has_missed = false;
         directory.unrest.changed_here(now);
     }
 
@@ -232,11 +218,6 @@ impl Names {
             lease.absent_until = lease.absent_until.max(until);
             directory.absent_until = directory.absent_until.max(until);
         }
-    }
-
-    pub fn prolong_lasting(&mut self, (dir, name): (Node, &Name)) {
-        let lease = self.directories.get_mut(&dir).and_then(|it| it.leases.get_mut(name));
-        lease.filter(|it| it.is_lasting()).into_iter().for_each(|it| it.sweeps_left = SWEEPS);
     }
 
     /// What the kernel takes a name to mean, if a lifetime may be running for that.

@@ -62,11 +62,6 @@ impl Writer {
         true
     }
 
-    /// Keeps all that is listed for that long.
-    pub fn prolong(&mut self, sweeps: u8) {
-        self.sweeps_left = [sweeps; 2];
-    }
-
     pub fn sweep(&mut self) {
         self.sweeps_left = self.sweeps_left.map(|left| left.saturating_sub(1));
     }

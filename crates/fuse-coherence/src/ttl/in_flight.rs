@@ -25,7 +25,7 @@ use futures::future::join_all;
 
 use crate::{
     Caches, WAKE_MARGIN,
-    dentry::{invalidation::Batch, negative::SWEEPS},
+    dentry::invalidation::Batch,
     node_id::nodes::Place,
 };
 
@@ -42,8 +42,6 @@ pub struct Gifts {
     pub names: Vec<(Place, bool)>,
     /// The inodes whose attributes have one.
     pub inos: Vec<Ino>,
-    /// It is a lasting absence, which `length` does not cover.
-    pub is_lasting: bool,
     /// The longest of the lifetimes, with [`WAKE_MARGIN`] added.
     pub length: Duration,
     /// The directory that it lets a walk pass through or enter.
@@ -71,7 +69,6 @@ pub struct InHand {
     issued: u64,
     /// The directories in which hidden callers have begun changes, each with the number of the last.
     changed_unseen: Map<Node, u64>,
-    pub has_seen_hidden_change: bool,
     /// The directories for which a census is under way, each with the end of its last lifetime.
     censuses: BTreeSet<(Ino, Time)>,
 }
@@ -203,7 +200,6 @@ impl Caches {
     /// A caller that we cannot follow is changing a name. It has the directory locked until it has finished.
     pub fn note_unseen_change(&self, dir: Node) {
         if self.features.drop_names {
-            self.in_hand.borrow_mut().has_seen_hidden_change = true;
             let InHand { issued, changed_unseen, .. } = &mut *self.in_hand.borrow_mut();
             *issued += 1;
             changed_unseen.insert(dir, *issued);
@@ -368,10 +364,6 @@ impl Caches {
             return;
         }
         *allowed_from = now;
-        if let Some(((dir, name), _)) = gifts.names.first().filter(|_| gifts.is_lasting) {
-            self.names.borrow_mut().prolong_lasting((*dir, name));
-            self.watch.borrow_mut().with_ledger(|ledger, _| ledger.absences.prolong(SWEEPS));
-        }
         for ((dir, name), is_absence) in &gifts.names {
             self.names.borrow_mut().prolong((*dir, name), *is_absence, now + gifts.length);
         }
