@@ -24,6 +24,7 @@ That covers creates, links, unlinks, renames, truncations by name, `touch` and `
 
 - A hidden caller, as through `io_uring`, has the kernel's verdict taken on trust if the answer depends on its other groups, if it is user 0, if it truncates or sets an attribute, or if it was sent back for that inode in the last minute.
   That trust ends if the mode or the owners are not the ones that the kernel has. So a `chmod` can miss such a caller only if another thread shows the kernel the new mode between its check and the daemon's look.
+  For names that is mended too: the first change to have a directory's lock after new permissions is sent back, unless it just has been. `rings::a_removal_through_a_ring_*` in `calls` failed before. A reload forgets that mark.
   A change of the list alone needs no such thread.
 - An `open` is not judged again, nor are the directories above the one that changes. A local file system holds neither between its check and the call's end, and the kernel [checks by current permissions](bug-x6-old-permissions-after-a-timeout.md).
 

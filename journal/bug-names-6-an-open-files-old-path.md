@@ -19,5 +19,5 @@ A push to every mount, as for directories, would make each rename of an old file
 By reading:
 
 - A lookup of either name between the commit and the push comes first. The kernel drops the old name for it, and cannot give a file's dropped name back.
-- The renamer waits for a kept lock for 2 s, and for 10 ms if the other mount is announcing a rename itself. The path then follows once the lock is free.
-- A mount that is out of touch misses the push. Nor is one told that has only an `O_PATH` descriptor, or a special file.
+- The renamer waits for a kept lock for 2 s, and for 10 ms if the other mount is announcing a change itself. The path then follows once the lock is free.
+- A mount that is out of touch misses the push. Nor is one told that has only an `O_PATH` descriptor, or a special file. `places::a_path_descriptors_path_*` is expected to fail.

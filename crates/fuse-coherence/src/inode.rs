@@ -127,6 +127,9 @@ pub struct Inode {
     pub recalled_at: Option<Time>,
     /// It has been told of a change to its mode or owner, and may have discarded that reply.
     pub has_new_permissions: bool,
+    /// Those have changed since a change of a name last had the directory's lock.
+    #[serde(skip)]
+    pub may_have_outdated_check: bool,
     /// Open handles. Even one that cannot read can start read-ahead, and so lock pages.
     pub handles: u32,
     /// Open handles that can read or map the file. With none, no page can be reached.
@@ -252,6 +255,7 @@ impl Inode {
             demand: Demand::default(),
             recalled_at: None,
             has_new_permissions: false,
+            may_have_outdated_check: false,
             handles: 0,
             readers: 0,
             storers: 0,

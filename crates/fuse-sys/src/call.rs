@@ -147,7 +147,8 @@ impl Call {
     /// The descriptor to whose file the call may be giving another name.
     pub fn linked_descriptor(self) -> Option<RawFd> {
         let Self(number, [fd, _, _, _, flags, _]) = self;
-        (number == libc::SYS_linkat && flags as i32 & libc::AT_EMPTY_PATH != 0).then_some(fd as RawFd)
+        (number == libc::SYS_linkat && flags as i32 & libc::AT_EMPTY_PATH != 0)
+            .then_some(fd as RawFd)
     }
 
     /// The descriptor from which the call reads.

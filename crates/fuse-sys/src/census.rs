@@ -5,9 +5,7 @@
 
 use std::{io, thread, time::Duration};
 
-use rustix::{
-    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
-};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::{
     call::Call,
@@ -141,6 +139,5 @@ impl Drop for Visit {
 /// False if the sleeping thread's call surely reads another file, or the same through another mount.
 fn may_be_reading(thread: u32, file: FileId) -> bool {
     let Some(fd) = Call::if_asleep(thread).and_then(Call::read_descriptor) else { return true };
-    !processes::file_at(thread, fd)
-        .is_ok_and(|read| read != Some(file))
+    !processes::file_at(thread, fd).is_ok_and(|read| read != Some(file))
 }

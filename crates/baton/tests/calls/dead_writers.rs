@@ -203,7 +203,8 @@ fn a_link_through_proc_leaves_the_directory_free() {
     let (paths, held) = held(&cluster, 1);
     let file = open_to_write(&paths[0]);
     let write = || file.write_all_at(b"again", 0).unwrap();
-    let (old, new) = (format!("/proc/self/fd/{}", file.as_raw_fd()), paths[0].with_extension("link"));
+    let (old, new) =
+        (format!("/proc/self/fd/{}", file.as_raw_fd()), paths[0].with_extension("link"));
     let link = || rustix::fs::linkat(CWD, &old, CWD, &new, AtFlags::SYMLINK_FOLLOW).unwrap();
     save_beside(&cluster, held, &[vec![&write], vec![&link]]);
 }

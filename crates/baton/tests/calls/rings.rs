@@ -11,6 +11,7 @@ use std::{
     ptr,
     sync::atomic::{AtomicU32, Ordering::SeqCst},
     thread,
+    time::Duration,
 };
 
 use rustix::{
@@ -19,12 +20,16 @@ use rustix::{
     process::{Pid, Signal, kill_process},
 };
 
-use crate::Cluster;
+use crate::{
+    Cluster,
+    common::{jam::Listing, within},
+};
 
 const OPEN_AT: u64 = 18;
 const CLOSE: u64 = 19;
 const READ: u64 = 22;
 const WRITE: u64 = 23;
+const UNLINK_AT: u64 = 36;
 const FIXED_FILE: u64 = 1 << 8;
 
 /// A ring with one entry, and one file in its table of direct descriptors.
@@ -210,4 +215,37 @@ fn a_ring_can_write_inside_a_file_that_another_node_has_lengthened_twice() {
     assert_eq!(file.metadata().unwrap().len(), 3000);
     assert_eq!(ring.write(b"patch", 1234, 0).unwrap(), 5);
     assert_eq!(&fs::read(there).unwrap()[1234..1239], b"patch");
+}
+
+/// The removal has been checked, and waits for its directory's lock while the kernel is shown the parent's new mode.
+#[test]
+fn a_removal_through_a_ring_does_not_pass_by_permissions_that_have_since_changed() {
+    let cluster = Cluster::up();
+    cluster.sh("mkdir -m 777 mnt/0/show mnt/0/show/shot");
+    let ring = match Ring::holding(&File::open("/dev/null").unwrap()) {
+        Ok(ring) => ring,
+        Err(error) => return eprintln!("skipped, since there is no io_uring here: {error}"),
+    };
+    let show = File::open(cluster.mount(0).join("show")).unwrap();
+    let remove = || {
+        // SAFETY: they change only this thread's identity.
+        unsafe { [libc::setfsgid(65534), libc::setfsuid(65534)] };
+        let (dir, name) = (show.as_raw_fd() as u64, c"shot".as_ptr().expose_provenance() as u64);
+        ring.call([UNLINK_AT | dir << 32, 0, name, (libc::AT_REMOVEDIR as u64) << 32, 0, 0, 0, 0])
+    };
+    let is_at_lock = |task: io::Result<fs::DirEntry>| {
+        let stack = fs::read_to_string(task.unwrap().path().join("stack")).unwrap_or_default();
+        (stack.contains("vfs_rmdir") && !stack.contains("permission")).then_some(())
+    };
+    thread::scope(|scope| {
+        let jam = Listing::of(&cluster.mount(0).join("show/shot"));
+        let remover = scope.spawn(remove);
+        within(Duration::from_secs(60), || {
+            fs::read_dir("/proc/self/task").unwrap().find_map(is_at_lock)
+        });
+        cluster.sh("chmod 775 mnt/1/show");
+        show.metadata().unwrap();
+        drop(jam);
+        assert_eq!(remover.join().unwrap(), -libc::EACCES);
+    });
 }

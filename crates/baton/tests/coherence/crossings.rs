@@ -13,7 +13,11 @@ use baton_wire::timing::PUSH_LIMIT;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::{
-    common::{Cluster, jam::Listing, starved::{Starved, restart_with_mock_proc}},
+    common::{
+        Cluster,
+        jam::Listing,
+        starved::{Starved, restart_with_mock_proc},
+    },
     names::directory,
     places::Program,
     rounds,
@@ -86,7 +90,8 @@ fn a_move_that_loses_to_a_chmod_and_a_removal_finds_nothing() {
         thread::scope(|scope| {
             scope.spawn(|| fs::remove_dir(at(1, "todo")));
             thread::sleep(Duration::from_micros(round % 8 * 100));
-            let error = fs::rename(at(0, "todo"), at(0, "done")).err().and_then(|it| it.raw_os_error());
+            let error =
+                fs::rename(at(0, "todo"), at(0, "done")).err().and_then(|it| it.raw_os_error());
             assert!(matches!(error, None | Some(libc::ENOENT)), "error {error:?}");
         });
     });

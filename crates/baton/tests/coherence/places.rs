@@ -337,6 +337,17 @@ fn an_open_files_path_follows_a_rename_by_another_mount() {
     );
 }
 
+/// An open bug: the daemon does not hear of such a descriptor.
+#[test]
+fn a_path_descriptors_path_follows_a_rename_by_another_mount() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::write(there.join("old"), "").unwrap();
+    let file = crate::ids::handle(&here.join("old"));
+    fs::rename(there.join("old"), there.join("new")).unwrap();
+    assert_eq!(path_of(&file), here.join("new"));
+}
+
 /// A program that is killed when this is dropped.
 pub struct Program(pub Child);
 

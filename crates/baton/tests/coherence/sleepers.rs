@@ -21,8 +21,9 @@ use crate::{
     Progress,
     attributes::LOOKS,
     common::{
-        Cluster, rise_of, within,
+        Cluster, rise_of,
         starved::{Starved, restart_with_mock_proc},
+        within,
     },
     jams::while_starving,
     latecomers::while_asleep,
@@ -267,7 +268,8 @@ fn a_move_waits_for_a_walker_that_is_on_a_processor_and_does_not_get_on() {
 /// The daemon is shown a thread that seems starved, and so keeps lending it a processor while it forks.
 #[test]
 fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
-    if !std::process::Command::new("chrt").args(["--fifo", "2", "true"]).status().unwrap().success() {
+    if !std::process::Command::new("chrt").args(["--fifo", "2", "true"]).status().unwrap().success()
+    {
         return eprintln!("NOT TESTED: nothing may be real-time here");
     }
     let cluster = Cluster::up();
@@ -287,7 +289,13 @@ fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
         let is_real_time = || {
             const PRIORITY_FIELD: usize = 15;
             let stat = fs::read_to_string("/proc/thread-self/stat").unwrap();
-            stat.rsplit(") ").next().unwrap().split(' ').nth(PRIORITY_FIELD).unwrap().starts_with('-')
+            stat.rsplit(") ")
+                .next()
+                .unwrap()
+                .split(' ')
+                .nth(PRIORITY_FIELD)
+                .unwrap()
+                .starts_with('-')
         };
         let began = Instant::now();
         for _ in 0..20 {

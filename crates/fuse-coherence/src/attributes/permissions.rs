@@ -37,6 +37,12 @@ impl Caches {
         self.with_inode(attr.ino, has) == Some(true)
     }
 
+    /// Whether the change that has the directory locked may have been checked by older permissions than the
+    /// kernel has now. The next to get that lock is checked afresh.
+    pub fn take_outdated_check(&self, dir: Ino) -> bool {
+        self.with_inode(dir, |it| std::mem::take(&mut it.may_have_outdated_check)) == Some(true)
+    }
+
     /// Nothing is recorded of what the kernel has under a spare id.
     pub fn must_push_permissions(&self, request: &Request) -> bool {
         let is_new = self.with_inode(request.ino, |inode| inode.has_new_permissions) == Some(true);

@@ -6,9 +6,7 @@ use baton_fuse_proto::request::Node;
 use baton_host::{Map, Time};
 use baton_wire::fs::{Entry, Name};
 
-use super::{
-    unrest::{News, Unrest},
-};
+use super::unrest::{News, Unrest};
 use crate::{AFTERLIFE, node_id::nodes};
 
 /// How many names are remembered as sought, at most.

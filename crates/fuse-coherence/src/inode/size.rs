@@ -84,6 +84,7 @@ impl Inode {
             let is_first = self.told.version == 0;
             self.has_new_permissions |=
                 !is_first && Permissions::of(attr) != Permissions::of(&self.told);
+            self.may_have_outdated_check |= self.has_new_permissions;
             self.told = Attr { size, ..*attr };
             self.newest = Content::of(attr);
         }

@@ -23,11 +23,7 @@ use baton_wire::{
 };
 use futures::future::join_all;
 
-use crate::{
-    Caches, WAKE_MARGIN,
-    dentry::invalidation::Batch,
-    node_id::nodes::Place,
-};
+use crate::{Caches, WAKE_MARGIN, dentry::invalidation::Batch, node_id::nodes::Place};
 
 /// How soon, and at last how often, a thread that is being waited for is looked at.
 const LOOK_FIRST: Duration = Duration::from_millis(1);

@@ -284,8 +284,8 @@ impl Filesystem {
             let meaning = Some((attr.ino, attr.kind));
             self.caches.victims.borrow_mut().told_thread(request.pid, place, meaning);
         }
-        let trusted = trusted
-            .filter(|_| !self.caches.is_spare(node) && !self.may_wait_for_writer(attr.ino));
+        let trusted =
+            trusted.filter(|_| !self.caches.is_spare(node) && !self.may_wait_for_writer(attr.ino));
         // `AT_STATX_DONT_SYNC` takes a file's attributes to be as good as its name.
         let trusted = trusted
             .filter(|_| attr.kind == Kind::Dir || self.client.cached_attr(attr.ino).is_some());

@@ -62,7 +62,13 @@ impl Drop for Given {
 }
 
 /// Others soon take a notice for a failed mover's. So a mover that is merely slow gives new ones until it is over.
-async fn renew(client: Client, host: Host, (ino, to): Move, rank: u64, over: Shared<oneshot::Receiver<()>>) {
+async fn renew(
+    client: Client,
+    host: Host,
+    (ino, to): Move,
+    rank: u64,
+    over: Shared<oneshot::Receiver<()>>,
+) {
     while host.timeout(RENEW_EVERY, over.clone()).await.is_err() {
         let (client, over) = (client.clone(), over.clone());
         host.spawn(async move {
@@ -82,7 +88,13 @@ impl Filesystem {
         let over = over.shared();
         // A claim stops every mover in the cluster, so only one that is waiting for its turn is renewed.
         for it in moves.iter().filter(|(ino, _)| *ino != Ino::ROOT) {
-            self.host().spawn(renew(self.client.clone(), self.host().clone(), *it, rank, over.clone()));
+            self.host().spawn(renew(
+                self.client.clone(),
+                self.host().clone(),
+                *it,
+                rank,
+                over.clone(),
+            ));
         }
         Given {
             _lasts,

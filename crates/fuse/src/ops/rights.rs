@@ -107,7 +107,10 @@ impl Filesystem {
         if !is_allowed && !is_likely && matches!(act, Act::Touch(_)) {
             return Err(Errno::ACCES);
         }
-        let is_as_judged = is_first && self.caches.has_permissions_of(&attr);
+        let is_outdated = matches!(act, Act::AddName(_) | Act::ChangeName(..))
+            && self.caches.take_outdated_check(ino)
+            && !self.refusals.has_refused(request);
+        let is_as_judged = is_first && !is_outdated && self.caches.has_permissions_of(&attr);
         if !(is_allowed || is_as_judged && (is_likely || self.refusals.has_refused(request))) {
             return Err(Errno::STALE);
         }

@@ -59,7 +59,11 @@ impl Filesystem {
     /// What to answer a lookup with that may be a second try's, and has found nothing.
     ///
     /// A later call with the very same arguments would make the same file, so it need not be told apart.
-    pub(super) async fn make_in_lookup(&self, request: &Request, name: &Name) -> Result<Option<Attr>> {
+    pub(super) async fn make_in_lookup(
+        &self,
+        request: &Request,
+        name: &Name,
+    ) -> Result<Option<Attr>> {
         if !self.stack_of(request).await.is_some_and(|it| it.looks_up_to_open()) {
             return Ok(None);
         }

@@ -29,7 +29,8 @@ impl Drop for Locker<'_> {
 impl Filesystem {
     /// Keep it until the request has been answered.
     pub(super) fn note_locker(&self, request: &Request, op: &Op) -> Option<Locker<'_>> {
-        let changes = matches!(op, Op::Write(..) | Op::SetAttr(_) | Op::Fallocate(_) | Op::Fsync { .. });
+        let changes =
+            matches!(op, Op::Write(..) | Op::SetAttr(_) | Op::Fallocate(_) | Op::Fsync { .. });
         let may_seek = matches!(op, Op::Seek(_))
             || matches!(op, Op::GetAttr(args) if args.flags & abi::flag::GETATTR_HANDLE != 0);
         if !(changes || may_seek) || self.client.excludes_writers(request.ino) {
