@@ -22,7 +22,9 @@ A tester's lead. After `SIGTERM` to all five nodes, data that `write` or a store
 A storage node now stays for a second after its signal, asks every mount whether it is stopping too, and waits for those that are (`baton/src/node/company.rs`). This begins at format level 8.
 A mount that is stopped later than that has met an outage. So stop workstations first.
 
-**Cost.** A storage node's process lasts a second longer, or three beside a mount that does not answer. Its own mount and locks go as early as before. It calls every mount once.
+An outside tester (a model) of that fix found that the stores still left without a mount that had stalled for 3.5 s, or had just begun a reload (sentries-1). Now one that does not answer is awaited until its lease ends, and a reload counts as a stop.
+
+**Cost.** A storage node's process lasts a second longer, or about ten beside a mount that does not answer. Its own mount and locks go as early as before. It calls every mount once.
 
 **Tests.** `stops::a_stop_goes_on_for_as_long_as_stores_are_being_saved` and `nodes_that_are_stopped_together_save_every_write` in `losses`, which both failed before.
 The last purge has no test of its own: with enough CPU the supervisor finishes what the daemon has left, so a test with a stuck fault passed without the fix.

@@ -383,7 +383,10 @@ impl Mount {
         let mut outcome = Ok(());
         let done = loop {
             let serving = race(self.session.run(), &mut has_failed).map(Either::into_inner);
-            match race(serving, next(&mut orders)).await {
+            let event = race(serving, next(&mut orders)).await;
+            // A signal to stop waits until a handover is done, and that needs the cluster too.
+            is_stopping.update(|it| it || matches!(event, Either::Right(Order::HandOver(_))));
+            match event {
                 Either::Left(unmounted) => {
                     self.filesystem.write_off_pages();
                     self.leave(false).await;
@@ -399,6 +402,7 @@ impl Mount {
                             break done;
                         }
                         Err(error) => {
+                            is_stopping.set(false);
                             self.session.carry_on();
                             let _ = done.send(Err(error));
                         }

@@ -16,7 +16,7 @@ pub const BUCKETS: usize = 23;
 pub struct GetActivity;
 call!(710, Mount, GetActivity => Option<Activity>);
 
-/// Whether the mount's node has been told to stop, and so needs the cluster for its last writes. Only a
+/// Whether the mount's node has been told to stop or reload, and so needs the cluster for its last writes. Only a
 /// storage node may ask.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IsStopping;

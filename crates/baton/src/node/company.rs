@@ -3,10 +3,9 @@
 //! A node with nothing to save is done at once. If it left then, so would a majority, and the others could not
 //! save the writes that they have accepted. Only mounts are waited for, and no mount waits for this, so there is no circle.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use baton_host::Time;
-use baton_rpc::{CallError, Rpc};
 use baton_wire::{NodeId, activity::IsStopping, admin::GetMap, timing::LEASE};
 use futures::future::join_all;
 
@@ -28,16 +27,27 @@ pub async fn await_stopping_mounts(admin: &Admin, began: Time) {
     // Before the first of the others leaves.
     let Some(mounts) = live_mounts(admin).await.filter(|it| !it.is_empty()) else { return };
     host.sleep_until(began + SPREAD).await;
-    let mut awaited = Vec::from_iter(mounts.into_iter().map(|node| (node, None)));
+    // A mount that does not answer may be short of CPU, or between two daemons. Its lease is its limit.
+    let mut awaited = BTreeMap::from_iter(mounts.into_iter().map(|node| (node, began + LEASE)));
     loop {
-        let answers = join_all(awaited.into_iter().map(|it| ask(&admin.rpc, it))).await;
-        awaited = answers.into_iter().flatten().collect();
+        let ask = async |&node| (node, admin.rpc.call(node, &IsStopping, ANSWER_LIMIT).await);
+        let answers = join_all(awaited.keys().map(ask)).await;
+        for (node, answer) in &answers {
+            match answer {
+                Ok(true) => _ = awaited.insert(*node, host.now() + LEASE),
+                Err(_) if host.now() < awaited[node] => {}
+                _ => _ = awaited.remove(node),
+            }
+        }
         if awaited.is_empty() {
             return;
         }
         host.sleep(ASK_EVERY).await;
-        let Some(mounts) = live_mounts(admin).await else { continue };
-        awaited.retain(|(node, _)| mounts.contains(node));
+        match live_mounts(admin).await {
+            Some(mounts) => awaited.retain(|node, _| mounts.contains(node)),
+            None if answers.iter().any(|(_, answer)| matches!(answer, Ok(true))) => {}
+            None => return,
+        }
     }
 }
 
@@ -47,19 +57,4 @@ async fn live_mounts(admin: &Admin) -> Option<Vec<NodeId>> {
     admin.council.learn(&map);
     let live = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
     Some(live.map(|(node, _)| *node).filter(|node| *node != host.node()).collect())
-}
-
-/// A mount, and when it last said that it was stopping.
-type Awaited = (NodeId, Option<Time>);
-
-/// `None` if it need not be waited for. One that falls silent may only be short of CPU.
-async fn ask(rpc: &Rpc, (node, said_at): Awaited) -> Option<Awaited> {
-    let answer = rpc.call(node, &IsStopping, ANSWER_LIMIT).await;
-    let now = rpc.host().now();
-    let said_at = match answer {
-        Ok(true) => now,
-        Err(CallError::TimedOut) => said_at.filter(|at| now - *at < LEASE)?,
-        _ => return None,
-    };
-    Some((node, Some(said_at)))
 }

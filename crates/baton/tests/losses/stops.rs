@@ -116,7 +116,16 @@ END
 /// Those with nothing to save would otherwise be gone at once, and the majority with them.
 #[test]
 fn nodes_that_are_stopped_together_save_every_write() {
-    Farm::up().run(
+    stop_all_with_a_stall_of(0.0);
+}
+
+#[test]
+fn nodes_that_are_stopped_together_wait_for_one_that_has_stalled() {
+    stop_all_with_a_stall_of(4.0);
+}
+
+fn stop_all_with_a_stall_of(seconds: f32) {
+    Farm::up().run(&format!(
         r#"head -c 24M /dev/urandom >frame
         python3 - $(cat pid/node-*.pid) <<'END'
 import mmap, os, select, signal, sys
@@ -127,13 +136,16 @@ canvas = mmap.mmap(mapped, 0)
 canvas[:] = frame
 for at in range(0, len(frame), 1 << 19):
     os.write(written, frame[at:][: 1 << 19])
+signal.pidfd_send_signal(daemons[1], signal.SIGSTOP)
 for daemon in daemons:
     signal.pidfd_send_signal(daemon, signal.SIGTERM)
+select.select([], [], [], {seconds})
+signal.pidfd_send_signal(daemons[1], signal.SIGCONT)
 assert all(select.select([it], [], [], 120)[0] for it in daemons)
 os._exit(0)
 END
         baton dev up .
         cmp frame mnt/2/written
         cmp frame mnt/2/mapped"#,
-    );
+    ));
 }
