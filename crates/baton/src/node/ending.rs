@@ -197,6 +197,8 @@ impl Node {
         if self.stores {
             self.await_other_voters().await?;
         }
+        // Those steps can take half a minute.
+        self.probe_disk().await?;
         self.hand_over().await.map(|()| consent)
     }
 

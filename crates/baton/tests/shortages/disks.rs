@@ -123,6 +123,17 @@ fn a_hung_disk_shows_in_the_status_and_its_node_refuses_a_reload() {
     await_safe(&cluster);
 }
 
+#[test]
+fn a_reload_is_refused_if_the_disk_hangs_while_the_new_binary_is_tried() {
+    let cluster = Cluster::up();
+    let _disk = Freezable::for_node_1(&cluster);
+    cluster.sh(r#"printf '#!/bin/sh\nfsfreeze --freeze %s && sleep 2\nexec %s "$@"\n' \
+            $PWD/data/1 $(command -v baton) >next; chmod +x next
+        timeout 60 baton reload -c conf/1/node.toml --binary ./next 2>complaint && exit 1
+        grep 'the disk does not answer' complaint"#);
+    assert_works(&cluster, 1, 0, "frame");
+}
+
 /// Writes may be refused, but only for want of room.
 #[test]
 fn three_disks_that_another_program_fills_at_once_stop_no_read() {
