@@ -14,7 +14,7 @@
 mod arming;
 mod files;
 pub mod holder;
-mod limits;
+pub mod limits;
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
