@@ -23,4 +23,7 @@ a mapping has written, and so needs more the more is mapped. No amount would be 
 And the mapping lacks the flag above. The first two are not the daemon's to change, the third takes the capability, and the fourth takes the kernel's write-back cache,
 with which the kernel ignores the sizes that other nodes give a file. The daemon does not leave its control group, since that limit is the administrator's.
 
+**Refusing to mount** under such a limit without the capability was built and removed ("Try refusing to mount under a cgroup v1 limit without PR_SET_IO_FLUSHER"). A daemon cannot know which jobs will share its limit.
+So it also refused set-ups that work, such as that of `memory::a_mount_outlives_a_renderer_that_uses_up_the_memory`, and they would have lost their mount at the next start. A limit that is set later would still hang it.
+
 **Cost.** The binary's and its libraries' loaded pages stay in memory.

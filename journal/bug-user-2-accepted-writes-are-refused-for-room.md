@@ -44,6 +44,12 @@ None of them was built.
 At first the mounts shared all that the overdrafts could hold. The test then failed in two of its first four runs: three stores of five had gaps too small for the last chunk.
 The shares now leave out the two largest overdrafts, and a quarter of the rest.
 
+## Refusing stores: tried and removed
+
+As tmpfs does, the mount refused to fill a hole's page while the cluster was full and the file could be stored into ("Try refusing to map holes for storing in a full cluster").
+`stores_in_a_full_cluster_are_saved_or_refused` then passed. But a program that only loaded from a hole got `SIGBUS`, which `a_full_cluster_lets_a_hole_be_loaded_from` now guards against.
+The request does not say whether the fault was a store, and nor does the stack on 7.3, where `do_read_fault` and `do_shared_fault` are inlined. Overwrites, and pages filled earlier, would still have been lost.
+
 ## What is left
 
 - Stores into a mapping are still lost in a full cluster, and `msync`, `fsync` and `close` say so. FUSE does not ask before a page is first stored into, so they could be refused only along with loads.

@@ -62,10 +62,6 @@ impl Survey {
 }
 
 impl Client {
-    pub fn is_full(&self) -> bool {
-        self.share_of_stores() == 0
-    }
-
     /// How much this mount may buffer in all. Nothing if the stores are full.
     pub(crate) fn share_of_stores(&self) -> u64 {
         let Survey { overdraft, mounts, .. } = Survey::current(&self.0.survey, &self.0.map.get());

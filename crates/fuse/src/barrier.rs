@@ -14,7 +14,7 @@
 mod arming;
 mod files;
 pub mod holder;
-pub mod limits;
+mod limits;
 
 use std::{
     cell::{Cell, OnceCell, RefCell},

@@ -139,11 +139,6 @@ pub async fn serve(
     if !options.is_trial && inherited.is_none() {
         vet_kernel()?;
     }
-    if inherited.is_none() && crate::barrier::limits::may_deadlock() {
-        return Err(io::Error::other(
-            "under a memory limit of cgroup v1, a mount needs CAP_SYS_RESOURCE",
-        ));
-    }
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
     let makings = Makings { host, client, link, mountpoint, options, gate, debts };

@@ -130,7 +130,7 @@ fn stop_all_with_a_stall_of(seconds: f32) {
         python3 - $(cat pid/node-*.pid) <<'END'
 import mmap, os, select, signal, sys
 frame, daemons = open("frame", "rb").read(), [os.pidfd_open(int(it)) for it in sys.argv[1:]]
-mapped, written = [os.open(f"mnt/{it}", os.O_RDWR | os.O_CREAT) for it in ["0/mapped", "1/written"]]
+mapped, written = [os.open("mnt/" + it, os.O_RDWR | os.O_CREAT) for it in ["0/mapped", "1/written"]]
 os.ftruncate(mapped, len(frame))
 canvas = mmap.mmap(mapped, 0)
 canvas[:] = frame

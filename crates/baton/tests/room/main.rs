@@ -162,3 +162,11 @@ fn stores_in_a_full_cluster_are_saved_or_refused() {
 mmap.mmap(os.open("mnt/0/frame", os.O_RDWR), 0)[:] = open("expected", "rb").read()'
         then cmp expected mnt/1/frame; fi"#);
 }
+
+#[test]
+fn a_full_cluster_lets_a_hole_be_loaded_from() {
+    Small::with_room(8).sh(r#"ulimit -c 0; truncate -s 1M mnt/0/frame
+        dd if=/dev/urandom of=mnt/0/filler bs=64K || true
+        python3 -c 'import mmap, os
+assert mmap.mmap(os.open("mnt/0/frame", os.O_RDWR), 0)[0] == 0'"#);
+}

@@ -104,13 +104,6 @@ impl Limits {
     }
 }
 
-/// Whether reclaim could make this process wait for a write-back to its own mount.
-pub fn may_deadlock() -> bool {
-    let group = fs::read_to_string("/proc/self/cgroup").ok().and_then(|it| memory_group(&it));
-    group.and_then(|it| limit_of(&it)).is_some_and(|it| it < NO_LIMIT)
-        && rustix::process::is_io_flusher() != Ok(true)
-}
-
 /// `None` if the memory controller is not that of version 1.
 fn memory_group(list: &str) -> Option<PathBuf> {
     let mut lines = list.lines().filter_map(|line| line.split_once(':')?.1.split_once(':'));

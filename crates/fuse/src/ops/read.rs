@@ -118,13 +118,6 @@ impl Filesystem {
                 self.check_pages(ino)?;
             }
             self.check_stores_can_be_saved(ino)?;
-            // As tmpfs does: the kernel will not ask again before a store.
-            if self.caches.needs_twins(ino)
-                && self.client.is_full()
-                && parts.iter().all(|part| part.iter().all(|byte| *byte == 0))
-            {
-                return Err(Errno::NOSPC);
-            }
             if (len == u64::from(args.size)
                 || Box::pin(self.may_end_at(request, args, args.offset + len)).await?)
                 && self
