@@ -34,9 +34,14 @@ impl Deadline {
         self.left = self.limit;
         if now - self.extended_at > EXTEND_EVERY {
             self.extended_at = now;
-            let extension = NotifyState::ExtendTimeoutUsec(EXTENSION.as_micros() as u32);
-            let _there_may_be_none = sd_notify::notify(&[extension]);
+            ask_for_time();
         }
         false
     }
+}
+
+/// Keeps the service manager from killing a node whose stop is getting on.
+pub fn ask_for_time() {
+    let extension = NotifyState::ExtendTimeoutUsec(EXTENSION.as_micros() as u32);
+    let _there_may_be_none = sd_notify::notify(&[extension]);
 }

@@ -44,6 +44,7 @@ pub use baton_fuse_sys::{
     seal::{seal, unseal},
     sleeve::SLEEVE_EXTENSION,
 };
+pub use deadline::ask_for_time;
 pub use handover::format as handover_format;
 pub use life::{Options, Order, serve, vet_mount};
 pub use ops::{WARMING, WARMING_LASTS, stores_xattr};

@@ -42,6 +42,7 @@ pub async fn await_stopping_mounts(admin: &Admin, began: Time) {
         if awaited.is_empty() {
             return;
         }
+        baton_fuse::ask_for_time();
         host.sleep(ASK_EVERY).await;
         match live_mounts(admin).await {
             Some(mounts) => awaited.retain(|node, _| mounts.contains(node)),
