@@ -55,6 +55,7 @@ A job that would have checked its lock after the load now gets a signal first.
 
 - The job can map an old descriptor after another program has brought the new pages in: `mmap` sends no request. `holders::a_job_that_has_lost_a_lock_cannot_map_pages_that_a_neighbour_has_brought_in` is expected to fail.
   A process is also missed if it is born during that look, or if its mappings take over 0.2 s to read.
+- It can load [a neighbour's unsaved stores](bug-sentries-2-a-job-was-killed-over-an-unchanged-file.md).
 - It can learn that a name in the root directory does not exist.
 - A job outside the daemon's pid namespace can open other files than the locked one. The daemon cannot tell it from other programs there.
 - An orphan that has closed the descriptor can open any file, if its birth was not reported.

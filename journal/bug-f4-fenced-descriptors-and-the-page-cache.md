@@ -18,9 +18,14 @@ and older descriptors that read through the cache give `EIO`.
 
 ## F4+: a file that has not changed
 
-A review (a model) counted that cost as a bug. It is now spared while the file has the [version that it had at the loss](bug-f13-a-job-read-on-after-losing-its-lock.md#f13-mappings), and no handle on the node can store.
-The old holder can then reach only bytes that it could have seen under its lock. `holders::a_file_whose_lock_was_lost_can_be_mapped_and_run_by_others_until_it_changes` failed before.
+A review (a model) counted that cost as a bug. The commit "Keep a job that has lost a lock from loading later bytes" allowed pages while the file had the
+[version that it had at the loss](bug-f13-a-job-read-on-after-losing-its-lock.md#f13-mappings), and no handle on the node could store. Others could then map and run it.
 
-The cost stays for a file that has changed, or whose fenced handle can read and write. The review's idea, a fresh node id for new opens, was not built:
+But so could failed descriptors: their mappings, and their `sendfile` outside the job, gave the unchanged bytes. The manual promises that every such descriptor fails, and a program may take
+a load that works as proof that it still has its lock. Pages belong to the file and a load asks nobody, so they cannot be given to new descriptors alone.
+"Kill no job over an unchanged file, and fail every fenced descriptor" took that part out.
+`holders::no_descriptor_of_a_file_whose_lock_was_lost_gives_bytes_even_if_it_is_unchanged` failed before, and `a_file_whose_lock_was_lost_can_be_mapped_and_run_by_others_until_it_changes` is expected to fail.
+
+The review's idea, a fresh node id for new opens, was not built:
 sizes, purges and twins are all kept under a file's own id, and the supervisor's table has room for no other.
 `holders::a_file_whose_lock_was_lost_can_be_mapped_by_others_after_a_change` is expected to fail.

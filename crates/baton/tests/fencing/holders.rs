@@ -289,6 +289,37 @@ fn a_job_that_has_lost_a_lock_cannot_load_what_was_written_before_a_reload() {
     assert!(!old.can("later"));
 }
 
+#[test]
+fn a_job_that_has_lost_a_lock_loads_on_beside_a_neighbour_that_could_store_until_it_does() {
+    let farm = farm_with_list();
+    let (mut old, mut other) = (job_with_mapping(&farm), Job::start(&farm, &["bash"]));
+    end_lease(&farm);
+    let map = |code| format!("python3 -c 'from mmap import mmap; {code}' <&9");
+    for step in [
+        "exec 9<>$tree/list".into(),
+        map("mmap(0, 5, prot=1)[0]"),
+        map("m = mmap(0, 5); m[:] = b\"saved\"; m.flush()"),
+    ] {
+        assert!(other.can(&step) && old.can("saved"), "{step}");
+    }
+    assert!(other.can(&map("m = mmap(0, 5); m[:] = b\"later\"; m.flush()")));
+    assert!(!old.can("later"));
+}
+
+/// Open: a store asks nobody.
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_load_a_neighbours_unsaved_stores() {
+    let farm = farm_with_list();
+    let mut old = job_with_mapping(&farm);
+    end_lease(&farm);
+    let program = "import mmap, os
+pages = mmap.mmap(os.open(os.environ['tree'] + '/list', os.O_RDWR), 5)
+pages[:] = b'later'; print(0, flush=True); input()";
+    let mut other = Job::start(&farm, &["python3", "-c", program]);
+    assert!(other.has_succeeded());
+    assert!(!old.can("later"));
+}
+
 /// Open: `mmap` asks nobody either.
 #[test]
 fn a_job_that_has_lost_a_lock_cannot_map_pages_that_a_neighbour_has_brought_in() {
@@ -307,22 +338,36 @@ assert mmap(None, 4096, 1, 1, list, None).startswith(b'later')";
 }
 
 #[test]
+fn no_descriptor_of_a_file_whose_lock_was_lost_gives_bytes_even_if_it_is_unchanged() {
+    let farm = farm_with_list();
+    let (mut old, mut other) = (Job::start(&farm, &["bash"]), Job::start(&farm, &["bash"]));
+    let send = "python3 -c 'import os; os.sendfile(os.pipe()[1], 9, 0, 1)'";
+    assert!(old.can("exec 9<$tree/list && flock -s 9"));
+    assert!(other.can(&format!("exec 9<$tree/list && {send}")));
+    let fenced = File::open(farm.mount(0).join("list")).unwrap();
+    let pages = Mapping::new(&fenced, libc::PROT_READ);
+    end_lease(&farm);
+    for step in ["true", "flock mnt/1/list sh -c 'echo later > mnt/1/list'", "baton dev reload . 0"]
+    {
+        farm.run(step);
+        let _may_bring_pages_in = neighbour_loads(&farm, "list", "saved");
+        assert!(pages.load().is_err(), "{step}");
+        for job in [&mut old, &mut other] {
+            assert!(!job.can("cat <&9 >/dev/null") && !job.can(send), "{step}");
+        }
+    }
+    assert!(!neighbour_loads(&farm, "list", "saved"));
+}
+
+/// Open: failed descriptors could reach the same pages.
+#[test]
 fn a_file_whose_lock_was_lost_can_be_mapped_and_run_by_others_until_it_changes() {
     let farm = farm_with_list();
     farm.run("cp /bin/true mnt/1/true");
     let (mut old, mut other) = (Job::start(&farm, &["bash"]), Job::start(&farm, &["bash"]));
     assert!(old.can("exec 8<$tree/true 9<$tree/list && flock -s 8 && flock -s 9"));
-    let fenced = File::open(farm.mount(0).join("list")).unwrap();
-    let pages = Mapping::new(&fenced, libc::PROT_READ);
     end_lease(&farm);
     assert!(neighbour_loads(&farm, "list", "saved") && other.can("$tree/true"));
-    assert!(!old.can("cat <&9 >/dev/null"));
-    assert!(!old.can("python3 -c 'import os; os.sendfile(os.pipe()[1], 9, 0, 1)'"));
-    for step in ["flock mnt/1/list sh -c 'echo later > mnt/1/list'", "baton dev reload . 0"] {
-        farm.run(step);
-        assert!(!neighbour_loads(&farm, "list", "saved"));
-        assert!(pages.load().is_err(), "{step}");
-    }
 }
 
 /// Open: the old holder could reach the same pages.

@@ -26,8 +26,6 @@ pub(super) struct Losses {
 #[derive(Clone, Copy)]
 pub struct AtLoss {
     pub content_version: u64,
-    /// The loss was an earlier daemon's, which left no record, so that version may be later than it.
-    pub is_inherited: bool,
     /// No process of such a job had it mapped, when that was looked into.
     pub is_unmapped: bool,
 }
@@ -54,7 +52,7 @@ impl Caches {
                 |it: &Inode| it.readers > 0 && (!is_inherited || it.announced_version > 0);
             for (ino, inode) in self.inodes.borrow().iter().filter(|(_, it)| is_known(it)) {
                 let content_version = inode.announced_version;
-                let file = AtLoss { content_version, is_inherited, is_unmapped: false };
+                let file = AtLoss { content_version, is_unmapped: false };
                 files.entry(*ino).or_insert(file);
             }
             match write_record(files) {
@@ -84,8 +82,7 @@ impl Caches {
 
 /// Pairs of an inode's number and its version.
 fn write_record(files: &Map<Ino, AtLoss>) -> io::Result<OwnedFd> {
-    let sure = files.iter().filter(|(_, file)| !file.is_inherited);
-    let pairs = Vec::from_iter(sure.map(|(ino, file)| [ino.0, file.content_version]));
+    let pairs = Vec::from_iter(files.iter().map(|(ino, file)| [ino.0, file.content_version]));
     let mut record = File::from(memfd_create(LOSSES, MemfdFlags::CLOEXEC)?);
     record.write_all(pairs.as_bytes()).map(|()| record.into())
 }
@@ -94,7 +91,6 @@ fn read_record(record: BorrowedFd) -> io::Result<Map<Ino, AtLoss>> {
     let record = File::from(record.try_clone_to_owned()?);
     let mut pairs = vec![[0u64; 2]; record.metadata()?.len() as usize / size_of::<[u64; 2]>()];
     record.read_exact_at(pairs.as_mut_bytes(), 0)?;
-    let file =
-        |content_version| AtLoss { content_version, is_inherited: false, is_unmapped: false };
+    let file = |content_version| AtLoss { content_version, is_unmapped: false };
     Ok(pairs.into_iter().map(|[ino, version]| (Ino(ino), file(version))).collect())
 }

@@ -73,6 +73,7 @@ impl Filesystem {
             self.client.await_contact().await?;
             return place(data).await;
         }
+        let _is_in_the_pages_anyway = self.clear_for_later_bytes(ino).await;
         let first = bytes.start / page;
         let places = 0..bytes.end.div_ceil(page) - first;
         let page_at = |place: u64| (first + place) * page..(first + place + 1) * page;

@@ -153,8 +153,7 @@ impl Filesystem {
     }
 
     /// Pages belong to the file, not to a handle. A fenced one could read those that another has
-    /// filled, and store into those that another would save. So while it is open there are none,
-    /// unless they are [harmless](Self::clear_for_pages).
+    /// filled, and store into those that another would save. So while it is open there are none.
     pub(super) fn has_fenced_pages(&self, ino: Ino) -> bool {
         let files = self.files.borrow();
         let reads = |handle: &Handle| files.get(&handle.0).is_none_or(|file| file.flags().reads());

@@ -45,6 +45,7 @@ impl Filesystem {
             return Err(Errno::IO);
         };
         self.amend_cached_write(ino, args.offset, &mut twins, &data);
+        let is_after_loss = self.caches.at_loss(ino).is_some() && twins != data;
         let patch = self.client.patch(Handle(args.handle), args.offset, &twins, data);
         self.caches.with_inode(ino, |inode| inode.write_backs += 1);
         let saved = self.caches.transfer(ino, patch).await;
@@ -54,11 +55,19 @@ impl Filesystem {
         self.purged_stores.update(|count| count + u64::from(is_purged));
         self.caches.raise_stake(ino, Stake::Writes);
         self.note_debt(ino);
+        if is_after_loss {
+            Box::pin(self.clear_for_stores(ino)).await;
+        }
         if self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true) {
             // A write-back is all that `munmap` waits for. But the supervisor's purge may be waiting too.
             Box::pin(race(self.until(|| !self.client.is_renewing()), self.publish(ino))).await;
         }
         self.answer(request, &abi::SizeOut { size: args.size, padding: 0 })
+    }
+
+    /// They are saved whatever comes of this. It gives way to the supervisor's purge.
+    async fn clear_for_stores(&self, ino: Ino) {
+        race(self.until(|| !self.client.is_renewing()), self.clear_for_later_bytes(ino)).await;
     }
 
     /// Saves the stores that have been written back, and has other nodes' mappings show them. A whole refresh

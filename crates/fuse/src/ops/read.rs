@@ -97,7 +97,7 @@ impl Filesystem {
             let held = self.caches.hold_read(ino, pages.clone());
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
-            let is_harmless = self.clear_for_pages(request).await?;
+            self.clear_for_pages(request).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
             let (bytes, mut fallen) = (args.offset..args.offset + len, None);
             if self.caches.fall_within(ino, &bytes).is_some() {
@@ -114,9 +114,7 @@ impl Filesystem {
                 let measure = Box::pin(self.caches.measure_for_twins(ino, args.offset + len));
                 held_up = self.caches.transfer(ino, measure).await?;
             }
-            if !is_harmless {
-                self.check_pages(ino)?;
-            }
+            self.check_pages(ino)?;
             self.check_stores_can_be_saved(ino)?;
             if (len == u64::from(args.size)
                 || Box::pin(self.may_end_at(request, args, args.offset + len)).await?)

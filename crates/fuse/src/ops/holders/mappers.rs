@@ -3,6 +3,7 @@
 //! A load asks nobody, and pages belong to the file. So once a file has changed, the job's own faults
 //! fail, and none of its processes may still map the file when another program's fault brings a page in.
 //! Until it changes, its pages show nothing that the job could not have seen under its lock.
+//! A store asks nobody either, so it counts as a change only once we are given it.
 
 use std::io;
 
@@ -18,27 +19,30 @@ use super::Purpose;
 use crate::ops::{Filesystem, Result};
 
 impl Filesystem {
-    /// Call it once the bytes for its pages have been read. True if even a fenced handle may see them.
-    pub(in crate::ops) async fn clear_for_pages(&self, request: &Request) -> Result<bool> {
+    /// Call it once the bytes for its pages have been read.
+    pub(in crate::ops) async fn clear_for_pages(&self, request: &Request) -> Result {
         let ino = request.ino;
-        let Some(at_loss) = self.caches.at_loss(ino) else { return Ok(false) };
+        let Some(at_loss) = self.caches.at_loss(ino) else { return Ok(()) };
+        self.check_pages(ino)?;
         let clearing = async {
-            if !self.caches.needs_twins(ino)
-                && self.client.is_unchanged(ino, at_loss.content_version).await?
-            {
-                return Ok(!at_loss.is_inherited);
+            if self.client.is_unchanged(ino, at_loss.content_version).await? {
+                return Ok(());
             }
-            self.check_pages(ino)?;
             self.check_reader(Some(ino), request.pid).await?;
-            if !at_loss.is_unmapped {
-                self.end_mappers(ino).await.map_err(|error| {
-                    tracing::warn!(%ino, %error, "EIO: a job that has lost a lock may have the file mapped");
-                    Errno::IO
-                })?;
-            }
-            Ok(false)
+            self.clear_for_later_bytes(ino).await
         };
         self.caches.transfer(ino, Box::pin(clearing)).await
+    }
+
+    /// Call it when a change is about to show in the file's pages, or is found to have been made in them.
+    pub(in crate::ops) async fn clear_for_later_bytes(&self, ino: Ino) -> Result {
+        if self.caches.at_loss(ino).is_none_or(|it| it.is_unmapped) {
+            return Ok(());
+        }
+        Box::pin(self.end_mappers(ino)).await.map_err(|error| {
+            tracing::warn!(%ino, %error, "a job that has lost a lock may have the file mapped");
+            Errno::IO
+        })
     }
 
     /// A process that is merely in doubt is spared, as it is a refusal to read.
