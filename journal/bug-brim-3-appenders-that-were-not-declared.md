@@ -14,5 +14,6 @@
 | Have plain writes that lengthen the file wait too | Nodes that fill stripes of one file could no longer buffer. Not built. |
 
 **Cost.** An append now also waits for a node that has the file open for writing and never appends: a commit and a round trip, or one window if that node has died.
+An outside tester (a model) measured 0.9 ms for each small append, 45 times the buffered time. No request tells such a writer from one that is about to append, so we know of no cheaper rule that is right.
 
 **Tests.** `calls`: the two `appends::nodes_that_take_turns_get_true_positions_if_*`, which failed before. Four tests there need a kernel with an old end, and now get it by a plain write.
