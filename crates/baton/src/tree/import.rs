@@ -7,7 +7,11 @@
 use std::{
     collections::HashMap,
     ffi::{OsStr, OsString},
-    fs, io,
+    fs,
+    io::{
+        self,
+        ErrorKind::{AlreadyExists, NotFound},
+    },
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     process::ExitCode,
@@ -35,6 +39,8 @@ use crate::dev::mounts;
 
 /// A temporary name is this and 32 random hexadecimal digits.
 const DRAFT: &str = ".baton-import-";
+/// Another import takes our drafts for leftovers, but clears each directory only once.
+const DRAFT_TRIES: usize = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -196,7 +202,7 @@ impl Import<'_> {
         copy::narrow(original, &copy)?;
         for name in names.iter().filter(|name| is_draft(name)) {
             if original.child_if_any(name)?.is_none() {
-                fs::remove_file(copy.path().join(name))?;
+                unless_done(fs::remove_file(copy.path().join(name)), NotFound)?;
             }
         }
         self.each_child(path, original, |path, name, original| {
@@ -331,7 +337,8 @@ fn directory_in(parent: &Held, name: &OsStr) -> io::Result<Held> {
     let dir = match parent.child_if_any(name)? {
         Some(dir) => dir,
         None => {
-            fs::DirBuilder::new().mode(0o700).create(parent.path().join(name))?;
+            let made = fs::DirBuilder::new().mode(0o700).create(parent.path().join(name));
+            unless_done(made, AlreadyExists)?;
             parent.child(name)?
         }
     };
@@ -341,17 +348,27 @@ fn directory_in(parent: &Held, name: &OsStr) -> io::Result<Held> {
     }
 }
 
+/// `done` is the error for a step that another import has taken meanwhile.
+fn unless_done(outcome: io::Result<()>, done: io::ErrorKind) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == done { Ok(()) } else { Err(error) })
+}
+
 /// Has `make` make something under a temporary name, and gives it `name` if that went well.
-fn replace<T>(
-    dir: &Held,
-    name: &OsStr,
-    make: impl FnOnce(&Path) -> io::Result<T>,
-) -> io::Result<T> {
-    let mut random = [0; 16];
-    getrandom(&mut random, GetRandomFlags::empty())?;
-    let draft = dir.path().join(format!("{DRAFT}{:032x}", u128::from_le_bytes(random)));
-    let made = make(&draft).and_then(|it| fs::rename(&draft, dir.path().join(name)).map(|()| it));
-    made.inspect_err(|_| drop(fs::remove_file(&draft)))
+fn replace<T>(dir: &Held, name: &OsStr, make: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+    for _ in 0..DRAFT_TRIES {
+        let mut random = [0; 16];
+        getrandom(&mut random, GetRandomFlags::empty())?;
+        let draft = dir.path().join(format!("{DRAFT}{:032x}", u128::from_le_bytes(random)));
+        let discard = |_: &io::Error| drop(fs::remove_file(&draft));
+        let made = make(&draft).inspect_err(discard)?;
+        match fs::rename(&draft, dir.path().join(name)).inspect_err(discard) {
+            Err(error) if error.kind() == NotFound => {}
+            renamed => return renamed.map(|()| made),
+        }
+    }
+    Err(io::Error::other(
+        "its unfinished copy was removed again and again; run one import at a time",
+    ))
 }
 
 fn is_draft(name: &OsString) -> bool {

@@ -107,6 +107,22 @@ fn a_copy_stays_until_there_is_a_better_one() {
 }
 
 #[test]
+fn an_import_outlasts_another_that_takes_its_draft_for_a_leftover() {
+    run(
+        &Cluster::up(),
+        r#"mkdir src mnt/0/to; head -c 32M /dev/urandom >src/scene
+        baton import src mnt/0/to & first=$!
+        while test -z "$(ls -A mnt/0/to)" && kill -0 $first; do :; done
+        kill -STOP $first || true
+        second=0; baton import src mnt/1/to || second=$?
+        kill -CONT $first || true
+        wait $first; test $second = 0
+        cmp src/scene mnt/1/to/scene
+        test "$(ls -A mnt/1/to)" = scene"#,
+    );
+}
+
+#[test]
 fn a_copy_has_the_lists_attributes_devices_and_links_of_its_original() {
     run(
         &Cluster::up(),
