@@ -24,3 +24,6 @@ A new owner's push still starts afresh, and has its limit at the leader. Besides
 
 **Tests.** `coherence`: `crossings::a_removal_returns_*` and `crossings::an_open_files_rename_returns_*`. Each took 75 s before, the second with the leader's limit taken out.
 A first form of the first had a round trip of 0.2 s and no lock, and passed without the fix.
+
+**What is left.** An outside tester of waits (a model) traced the same cause (tally-4), with the cluster and 48 busy programs on two cores, beside 2,000 idle threads. That case no longer hangs, but in its one run the longest call took 13.8 s, against its limit of 10 s.
+An exchange and an `rmdir` that cross can still each have a lock that the other's following needs, and only the 2 s for a kept lock part them.
