@@ -13,7 +13,7 @@ pub trait Disk: Send + Sync {
     fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Syncs a file that an earlier process may have written, and makes the kernel forget whatever
     /// that left in memory only. A failed sync leaves such bytes, and later syncs succeed without
-    /// them. Call it before vouching for anything that is read from the file.
+    /// them. Call it before vouching for the file's size, or for anything that is read from it.
     fn reconcile(&self, path: &str) -> io::Result<()>;
     fn remove(&self, path: &str) -> io::Result<()>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

@@ -98,7 +98,11 @@ impl Disk for DataDir {
     fn reconcile(&self, path: &str) -> io::Result<()> {
         let file = self.root.open(path, OFlags::RDWR)?;
         file.sync_data().map_err(failed_sync)?;
-        if cfg!(sabotage = "page-cache") { Ok(()) } else { cache::discard(&file, &self.root, path) }
+        if !cfg!(sabotage = "page-cache") {
+            cache::discard(&file, &self.root, path)?;
+        }
+        cache::restate_size(&file)?;
+        file.sync_all().map_err(failed_sync)
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

@@ -24,15 +24,24 @@ pub async fn diagnose(admin: &Admin) -> String {
         0 => ("Seed", admin.seeds.clone()),
         _ => ("Council seat", seats.collect()),
     };
-    let lines = join_all(nodes.iter().map(async |(node, endpoint)| {
-        let state = if ask(*node).await.is_ok() { "answers" } else { "does NOT answer" };
+    let replies = join_all(nodes.iter().map(|(node, _)| ask(*node)));
+    let (replies, survey) = join(replies, carry_on::survey(admin)).await;
+    let lines = Vec::from_iter(nodes.iter().zip(replies).map(|((node, endpoint), reply)| {
+        let state = match reply {
+            Ok(_) => "answers",
+            // Without its agent, a node still takes part in the survey.
+            Err(_) if survey.answering.contains(node) => {
+                "answers, but cannot use its disk: its log says why"
+            }
+            Err(_) => "does NOT answer",
+        };
         format!("  - {kind} {node}, at {endpoint}, {state}.\n")
     }));
-    let (lines, survey) = join(lines, carry_on::survey(admin)).await;
     let advice = match &survey.awaited[..] {
         [] => {
-            "Bring those machines or the network back, with their disks as they are. The cluster \
-               resumes by itself when three seats are in touch."
+            "Bring back the machines that do not answer, or the network, with their disks as they \
+             are. See that the others were started with their own disks mounted. The cluster \
+             resumes by itself when three seats with sound disks are in touch."
                 .into()
         }
         awaited => carry_on::advice(awaited),

@@ -158,3 +158,17 @@ fn a_reload_beside_dead_nodes_is_refused_though_the_node_stalls_meanwhile() {
         if wait $reload; then exit 1; fi
         grep 'carries on as it was: too many other nodes are away' said"#);
 }
+
+#[test]
+fn status_does_not_take_seats_with_damaged_metadata_for_absent() {
+    Cluster::up().sh(r#"baton dev kill . 2 3 4
+        truncate -s 4096 data/[23]/council/log/log
+        for node in 2 3; do timeout 20 baton dev restart . $node > /dev/null 2>&1 & done
+        for node in 2 3; do
+            timeout 60 sh -c "until grep -q 'will be rebuilt' log/$node.log; do sleep 0.2; done"
+        done
+        if baton status 2> diagnosis; then exit 1; fi
+        cat diagnosis; wait
+        test $(grep -c ' [23], at .*, answers, but cannot use its disk' diagnosis) = 2
+        grep -q ' 4, at .*, does NOT answer' diagnosis"#);
+}

@@ -22,7 +22,10 @@ impl Device {
 impl Drop for Device {
     fn drop(&mut self) {
         let mut sh = Command::new("sh");
-        let _ = sh.args(["-c", "chattr -i image; umount -l disk"]).current_dir(&self.0).status();
+        let _ = sh
+            .args(["-c", "chattr -f -i image; umount -lq disk pool"])
+            .current_dir(&self.0)
+            .status();
     }
 }
 
@@ -55,4 +58,29 @@ fn bytes_that_a_failed_sync_left_in_memory_are_dropped_or_refused() {
     unsafe { munmap(mapping.unwrap(), LEN) }.unwrap();
     disk.reconcile("log").unwrap();
     assert!(contents() == [1; LEN]);
+}
+
+/// XFS records a file's new size only once the bytes have been written.
+#[test]
+fn a_size_that_a_failed_sync_left_in_memory_is_saved() {
+    let device = Device(TempDir::new().unwrap());
+    // A thin volume. mkfs writes the whole journal, so only writes of data lack room.
+    device.sh("mkdir pool disk; mount -t tmpfs -o size=100m pool pool
+        truncate -s 1G pool/thin; mkfs.xfs -q pool/thin; mount -o loop pool/thin disk");
+    let path = device.0.path().join("disk/data");
+    let disk = DataDir::lock(&path).unwrap();
+    let file = disk.open("log", true).unwrap();
+    file.write_at(&[1; LEN], 0).and_then(|()| file.sync()).unwrap();
+    device.sh("sync -f disk; ! cat /dev/zero > pool/hog 2> /dev/null");
+    file.write_at(&vec![2; 4 << 20], LEN as u64).unwrap();
+    file.sync().unwrap_err();
+    device.sh("rm pool/hog");
+
+    disk.reconcile("log").unwrap();
+    let vouched_for = fs::read(path.join("log")).unwrap();
+    drop((file, disk));
+    device.sh("umount disk; mount -o loop pool/thin disk");
+    let found = fs::read(path.join("log")).unwrap();
+    assert_eq!(found.len(), vouched_for.len());
+    assert!(found == vouched_for && found[..LEN] == [1; LEN]);
 }

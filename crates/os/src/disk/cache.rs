@@ -8,11 +8,14 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     ptr,
 };
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::{Root, read_direct};
 
@@ -41,6 +44,20 @@ pub fn discard(file: &File, root: &Root, path: &str) -> io::Result<()> {
                 root.path.join(path).display()
             )));
         }
+    }
+    Ok(())
+}
+
+/// Has the next sync save the file's size. XFS records a larger size only when a write that reaches
+/// it succeeds, so after a failed one the size that `stat` gives lasts only until the next mount.
+pub fn restate_size(file: &File) -> io::Result<()> {
+    let (before, mut byte) = (file.metadata()?, [0]);
+    let Some(last) = before.len().checked_sub(1) else { return Ok(()) };
+    if file.read_exact_at(&mut byte, last).and_then(|()| file.write_all_at(&byte, last)).is_err() {
+        // This needs no room and no sound sector, but it lets go of what was allocated ahead.
+        file.set_len(before.len())?;
+        let freed = before.blocks().saturating_sub(file.metadata()?.blocks()) * 512;
+        let _a_node_runs_without = fallocate(file, FallocateFlags::KEEP_SIZE, before.len(), freed);
     }
     Ok(())
 }
