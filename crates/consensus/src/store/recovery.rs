@@ -29,6 +29,9 @@ const COPY_ROOM: u64 = 4;
 const AHEAD_SHARE: u64 = 80;
 /// ...and it takes that only while this many times as much is free.
 const AHEAD_ROOM: u64 = 4;
+/// After a failed start, the files are read in parts of this size, each up to this often.
+const PROBE_BYTES: usize = 1 << 20;
+const PROBE_TRIES: usize = 5;
 
 /// Where a role's two files are.
 #[derive(Clone)]
@@ -78,6 +81,29 @@ pub(super) struct Recovered {
 impl Directory {
     /// `fresh_id` and `level` are used if the directory is new.
     pub fn recover(&self, fresh_id: u64, level: Level) -> Result<Recovered, Error> {
+        self.read_back(fresh_id, level).map_err(|error| match error {
+            Error::Disk(cause) if self.is_partly_unreadable() => {
+                Error::corrupt(format!("part of it cannot be read: {cause}"))
+            }
+            error => error,
+        })
+    }
+
+    /// Such files are damaged, on a disk that may take new ones. A bad sector does it, and so does
+    /// ext4 after its volume has been full.
+    fn is_partly_unreadable(&self) -> bool {
+        let (mut buffer, mut outcomes) = (vec![0; PROBE_BYTES], Vec::new());
+        for file in [LOG, STATE].into_iter().flat_map(|name| self.open(name, false)) {
+            let size = file.size().unwrap_or(0);
+            for at in (0..size).step_by(PROBE_BYTES) {
+                let part = &mut buffer[..PROBE_BYTES.min((size - at) as usize)];
+                outcomes.push((0..PROBE_TRIES).any(|_| file.read_at(part, at).is_ok()));
+            }
+        }
+        outcomes.contains(&true) && outcomes.contains(&false)
+    }
+
+    fn read_back(&self, fresh_id: u64, level: Level) -> Result<Recovered, Error> {
         self.disk.create_dir(&self.path)?;
         let names = self.disk.list(&self.path)?;
         let has = |name| names.iter().any(|present| present == name);

@@ -122,3 +122,15 @@ fn a_restart_after_a_failed_sync_vouches_only_for_what_is_on_the_device() {
         cluster.world.shutdown();
     }
 }
+
+#[test]
+fn one_unreadable_file_is_damage_but_an_unreadable_disk_is_not() {
+    for (unreadable, is_damage) in [(LOG, true), (STATE, true), ("", false)] {
+        let cluster = Cluster::new(4, 1, cramped());
+        cluster.write(0, 10);
+        kill_all(&cluster);
+        let faults = DiskFaults { unreadable: Some(unreadable), ..DiskFaults::default() };
+        cluster.world.set_disk_faults(NodeId(0), faults);
+        assert_eq!(digest_alone(&cluster, 0).unwrap_err().is_damage(), is_damage, "{unreadable}");
+    }
+}
