@@ -114,3 +114,37 @@ fn a_parallel_removal_takes_only_what_it_was_given_and_may_remove() {
         [ "$(ls -A mnt/1)" = kept ]; diff <(describe tree) <(describe mnt/2/kept)"#
     ));
 }
+
+#[test]
+fn paths_of_over_4096_bytes_are_copied_imported_and_removed() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        half=$(printf '%0200d/' $(seq 11)); mkdir -p mnt/0/{{a,b}}/$half
+        echo deep > mnt/0/b/$half/frame; ln mnt/0/b/$half/frame mnt/0/link; mv mnt/0/b mnt/0/a/$half
+        baton cp -r mnt/0/a mnt/0/copy; baton import mnt/0/a mnt/0/import
+        baton import --check mnt/1/a mnt/1/import
+        bottom() ( cd -P $1/$half; cd -P b/$half; cat frame )
+        [ $(bottom mnt/1/copy) = deep ]; [ $(bottom mnt/1/import) = deep ]
+
+        mkdir mnt/0/out; mv mnt/0/link mnt/0/out; echo other > link
+        refused 'another of the sources' baton cp -r link mnt/0/a mnt/0/out
+        [ $(bottom mnt/1/a) = deep ]
+        baton rm -r mnt/0/{{a,copy,import,out}}; [ -z "$(ls mnt/1)" ]"#
+    ));
+}
+
+#[test]
+fn vast_holes_are_neither_read_nor_taken_for_equal_to_data() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        put() {{ echo data | dd of=$1 bs=1 seek=$2 conv=notrunc status=none; }}
+        mkdir mnt/0/a; put mnt/0/a/image 1000000000001; truncate -s 8T mnt/0/a/image
+        timeout 60 baton cp -r mnt/0/a mnt/0/copy; timeout 60 baton import mnt/0/a mnt/0/import
+        for file in mnt/1/{{copy,import}}/image; do
+            [ $(stat -c %s $file) = $((8 << 40)) ]
+            [ $(dd if=$file bs=1 skip=1000000000001 count=4 status=none) = data ]
+        done
+        put mnt/0/import/image 3T; touch -r mnt/0/{{a,import}}/image
+        refused 'other contents' timeout 60 baton import --check mnt/0/a mnt/0/import"#
+    ));
+}

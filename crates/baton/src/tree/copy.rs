@@ -10,9 +10,10 @@ use std::{
 use indicatif::ProgressBar;
 use rustix::{
     fs::{
-        AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags, chmod, mknodat,
-        removexattr, setxattr, utimensat,
+        AtFlags, CWD, FileType, Mode, SeekFrom, Timespec, Timestamps, XattrFlags, chmod, mknodat,
+        removexattr, seek, setxattr, utimensat,
     },
+    io::Errno,
     process::geteuid,
 };
 
@@ -49,12 +50,15 @@ fn draft_mode(original: &Held) -> u32 {
 pub fn bytes(source: &File, copy: &File, bar: &ProgressBar) -> io::Result<()> {
     let (mut block, mut size, mut written_to) = (Vec::new(), 0, 0);
     while read_block(source, &mut block)? {
-        if block.iter().any(|byte| *byte != 0) {
+        let mut end = size + block.len() as u64;
+        if is_zeros(&block) {
+            end = skip_hole(&[source], end)?;
+        } else {
             copy.write_all_at(&block, size)?;
-            written_to = size + block.len() as u64;
+            written_to = end;
         }
-        size += block.len() as u64;
-        bar.inc(block.len() as u64);
+        bar.inc(end - size);
+        size = end;
     }
     if written_to < size {
         copy.set_len(size)?;
@@ -78,13 +82,44 @@ pub fn compare_contents(original: &Held, copy: &Held) -> io::Result<()> {
 }
 
 pub fn are_equal(source: &File, copy: &File) -> io::Result<bool> {
-    let (mut wanted, mut found) = (Vec::new(), Vec::new());
+    let (mut wanted, mut found, mut at) = (Vec::new(), Vec::new(), 0);
     while read_block(source, &mut wanted)? | read_block(copy, &mut found)? {
         if wanted != found {
             return Ok(false);
         }
+        at += found.len() as u64;
+        if is_zeros(&found) {
+            at = skip_hole(&[source, copy], at)?;
+        }
     }
     Ok(true)
+}
+
+fn is_zeros(block: &[u8]) -> bool {
+    block.iter().all(|byte| *byte == 0)
+}
+
+/// Moves the files from `at` to where any of them next has data or ends, and gives that place.
+fn skip_hole(files: &[&File], at: u64) -> io::Result<u64> {
+    let mut next = u64::MAX;
+    for file in files {
+        // This comes first, or what is appended meanwhile would be skipped.
+        let size = file.metadata()?.len();
+        next = next.min(match seek(file, SeekFrom::Data(at)) {
+            Ok(data) => data,
+            Err(Errno::NXIO) => size,
+            // It is read instead, which shows any real fault.
+            Err(_) => at,
+        });
+    }
+    next = next.max(at);
+    for file in files {
+        match seek(file, SeekFrom::Start(next)) {
+            Ok(_) | Err(Errno::SPIPE) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(next)
 }
 
 /// False at the end of the file.

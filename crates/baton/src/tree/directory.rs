@@ -3,7 +3,7 @@
 
 use std::{
     ffi::{OsStr, OsString},
-    fs::{File, Metadata},
+    fs::{self, File, Metadata},
     io,
     os::{
         fd::{AsFd, BorrowedFd},
@@ -12,13 +12,12 @@ use std::{
     path::Path,
 };
 
-use rustix::{
-    fs::{
-        AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxAttributes, StatxFlags, openat, statat,
-        statx,
-    },
-    io::Errno,
+use rustix::fs::{
+    AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxAttributes, StatxFlags, openat, statat, statx,
 };
+
+/// No path that a system call takes is deeper.
+const DEPTH_MAX: usize = 2048;
 
 pub struct Directory(File);
 
@@ -99,8 +98,21 @@ pub fn has_slash(path: &Path) -> bool {
 
 /// Descriptors know no limit on depth, but the stack does.
 pub fn limit_depth(path: &Path) -> io::Result<()> {
-    match path.as_os_str().len() < libc::PATH_MAX as usize {
+    match path.iter().count() <= DEPTH_MAX {
         true => Ok(()),
-        false => Err(Errno::NAMETOOLONG.into()),
+        false => Err(io::Error::other(format!(
+            "it is over {DEPTH_MAX} directories deep; move it nearer to the top"
+        ))),
     }
+}
+
+/// As [`fs::symlink_metadata`], for a path of any length.
+pub fn metadata_at(path: &Path) -> io::Result<Metadata> {
+    if path.as_os_str().len() < libc::PATH_MAX as usize {
+        return fs::symlink_metadata(path);
+    }
+    let ((dir, name), here) = (split(path), Directory::at(".".as_ref())?);
+    let enter = |dir: Directory, step| Directory::open(dir.as_fd(), step, OFlags::empty());
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    File::from(openat(dir.iter().try_fold(here, enter)?, name, flags, Mode::empty())?).metadata()
 }

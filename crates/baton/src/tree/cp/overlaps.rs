@@ -9,7 +9,11 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use crate::tree::{held::Identity, is_same, lock};
+use crate::tree::{
+    directory::{Directory, limit_depth, metadata_at},
+    held::Identity,
+    is_same, lock,
+};
 
 /// By number alone, since two mounts give one inode two devices.
 #[derive(Default)]
@@ -21,11 +25,13 @@ impl Inodes {
     }
 
     /// What cannot be looked at cannot be copied either, and is reported then.
-    fn add_linked_files(&mut self, path: &Path) {
-        match fs::symlink_metadata(path) {
+    fn add_linked_files(&mut self, path: &Path, open: &dyn Fn() -> io::Result<Directory>) {
+        match metadata_at(path) {
             Ok(it) if it.is_dir() => {
-                let entries = fs::read_dir(path).into_iter().flatten().flatten();
-                entries.for_each(|entry| self.add_linked_files(&entry.path()));
+                let Ok(dir) = limit_depth(path).and_then(|()| open()) else { return };
+                for (name, _) in dir.entries().unwrap_or_default() {
+                    self.add_linked_files(&path.join(&name), &|| dir.child(&name));
+                }
             }
             Ok(it) if it.nlink() > 1 => self.add(path, &it),
             _ => {}
@@ -34,7 +40,7 @@ impl Inodes {
 
     fn has(&self, inode: &Metadata) -> bool {
         let paths = self.0.get(&inode.ino()).into_iter().flatten();
-        paths.flat_map(fs::symlink_metadata).any(|it| is_same(&it, inode))
+        paths.flat_map(|path| metadata_at(path)).any(|it| is_same(&it, inode))
     }
 }
 
@@ -56,7 +62,11 @@ impl Overlaps {
     pub fn ensure_no_source(&self, found: &Metadata) -> io::Result<()> {
         let find_linked = || {
             let mut files = Inodes::default();
-            self.sources.0.values().flatten().for_each(|path| files.add_linked_files(path));
+            self.sources
+                .0
+                .values()
+                .flatten()
+                .for_each(|path| files.add_linked_files(path, &|| Directory::at(path)));
             files
         };
         let is_linked = found.is_file() && found.nlink() > 1;
