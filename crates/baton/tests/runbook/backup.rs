@@ -30,3 +30,68 @@ fn the_nightly_backup_mirrors_awkward_names_moves_and_links() {
     studio.sh(&recipe("Restoring the backup", ""));
     assert_same(&studio.model("tree"), &tree);
 }
+
+#[test]
+fn the_run_after_a_failure_parts_a_link_that_has_become_a_copy() {
+    let studio = Studio::up(5);
+    studio.back_up();
+    studio.sh(r#"rm last; cd $TREE
+        for name in top "${AWKWARD[@]/#/lib/}"; do cp -p "$name" new; chmod 600 new; mv new "$name"; done"#);
+    studio.back_up();
+    assert_same(&studio.model("vault"), &studio.model("tree"));
+}
+
+#[test]
+fn the_backup_reads_no_vast_hole_and_clears_the_mount_of_a_killed_run() {
+    let studio = Studio::up(5);
+    write_nightly(&studio);
+    studio.sh(r#"export THEN BACKUP LAST
+        mark() { for name in "${AWKWARD[@]}"; do
+            echo $1 | dd of="tree/$name.img" bs=1 seek=1T status=none; touch -d @1.5 "tree/$name.img"
+        done; }
+        has() { for name in "${AWKWARD[@]}"; do test $(tail -c 4 $2/"$name.img") = $1; done; }
+        mark one; ln tree/-rf.img tree/wip/image; setfacl -m u:1234:r tree/wip/image
+        timeout 60 bash nightly; has one vault
+        mark two; baton snapshot mount $(cat last) then
+        timeout 60 bash nightly; has two vault
+        mark six; rm last
+        timeout 60 bash nightly; has six vault; has two 'before-backup-*'
+        test vault/-rf.img -ef vault/wip/image; getfacl -n vault/wip/image | grep -q 1234
+        rm tree/*.img tree/wip/image; bash nightly"#);
+    assert_same(&studio.model("vault"), &studio.model("tree"));
+}
+
+/// Makes a path of over 4,096 bytes, after one good night.
+const GO_DEEP: &str = r#"export THEN BACKUP LAST
+    half=$(printf '%0200d/' $(seq 11)); mkdir -p tree/{a,b}/$half; echo deep > tree/b/${half}frame
+    bash nightly; mv tree/b tree/a/$half"#;
+
+#[test]
+fn a_path_that_is_too_long_is_archived_and_reported_and_holds_up_no_other() {
+    let studio = Studio::up(5);
+    write_nightly(&studio);
+    studio.sh(&format!(
+        r#"{GO_DEEP}
+        for gone in top latest pipe; do
+            rm tree/$gone; echo $gone > tree/work; [ $gone != pipe ] || rm last
+            refused 'The mirror lacks' bash nightly
+            cmp tree/work vault/work; test -z "$(find vault -maxdepth 1 -name $gone)"; test -s last
+            test $(tar -xOf vault.deep.tar) = deep; rm vault.deep.tar
+        done
+        find tree/a -mindepth 21 -delete; bash nightly
+        diff <(cd tree; find a) <(cd vault; find a)"#
+    ));
+}
+
+/// An open bug: rsync names each file by its whole path.
+#[test]
+fn a_path_that_is_too_long_is_mirrored() {
+    let studio = Studio::up(5);
+    write_nightly(&studio);
+    studio.sh(&format!("{GO_DEEP}; bash nightly; find vault/a -name frame | grep -q ."));
+}
+
+fn write_nightly(studio: &Studio) {
+    let script = recipe("Backing up", "NEW=backup-$(date +%s%N)");
+    std::fs::write(studio.dir().join("nightly"), script).unwrap();
+}
