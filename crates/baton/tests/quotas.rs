@@ -113,3 +113,22 @@ fn fallocate_asks_no_room_for_the_hole_before_its_range() {
         refused 'quota exceeded' fallocate -o 2G -l 8M mnt/1/show/image",
     );
 }
+
+#[test]
+fn zeros_that_were_stored_through_a_mapping_can_be_overwritten_at_a_full_quota() {
+    sh(
+        &Cluster::up(),
+        r#"mkdir mnt/0/show
+        python3 -c "import mmap
+for name, stored in dict(half=b'o' * 2**20 + bytes(2**20), dot=bytes(99) + b'o' + bytes(99)).items():
+    with open('mnt/0/show/' + name, 'w+b') as file:
+        file.truncate(len(stored))
+        with mmap.mmap(file.fileno(), 0) as mapping: mapping[:] = stored; mapping.flush()"
+        baton quota set show --bytes 1M
+        for file in mnt/1/show/{half,dot}; do
+            head -c $(stat -c %s $file) /dev/urandom > new
+            dd if=new of=$file bs=1M conv=notrunc status=none
+            cmp new $file
+        done"#,
+    );
+}

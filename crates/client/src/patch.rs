@@ -26,7 +26,7 @@ const SMALL: usize = 512;
 const TRIES: usize = 8;
 
 impl Client {
-    /// Writes those bytes of `after` that differ from `before`. It never lengthens the file: bytes
+    /// Writes those bytes of `after` that differ from `before`, and fills holes. It never lengthens the file: bytes
     /// beyond its end have been truncated away since the copy was made.
     pub async fn patch(
         &self,
@@ -42,17 +42,23 @@ impl Client {
         if after.len() != before.len() || after.len() > CHUNK_MAX {
             return Err(Errno::INVAL);
         }
-        let differs = |(old, new): (&u8, &u8)| old != new;
+        if before == after && !before.contains(&0) {
+            return Ok(());
+        }
+        let file = &open.file;
+        let _write_back = WriteBack::begin(file);
+        let _turn = file.turn.enter(1).await;
+        // Zeros that are stored over a hole change no byte, but must take room, or overwriting them would.
+        let fills_holes = before.iter().zip(&after[..]).any(|(old, new)| old | new == 0)
+            && self.has_holes(&open, offset..offset + after.len() as u64).await?;
+        let differs = |(old, new): (&u8, &u8)| old != new || fills_holes;
         let Some(first) = before.iter().zip(&after[..]).position(differs) else { return Ok(()) };
         let last = before.iter().zip(&after[..]).rposition(differs).unwrap_or(first);
         let (before, after) = (&before[first..=last], after.slice(first..=last));
         let span = offset + first as u64..offset + last as u64 + 1;
         let runs: Vec<_> = differences(before, &after).take(RUNS_MAX + 1).collect();
 
-        let file = &open.file;
         file.note_written();
-        let _write_back = WriteBack::begin(file);
-        let _turn = file.turn.enter(1).await;
         let is_through = open.must_write_through(Some(span.clone()));
         // As with other writes, the first may be the only one, and then needs no token. A yield would
         // only give it back.
@@ -60,6 +66,7 @@ impl Client {
         let is_small =
             runs.iter().map(Range::len).sum::<usize>() <= SMALL && !file.is_yielding_many();
         if runs.len() <= RUNS_MAX
+            && !fills_holes
             && (is_through || is_small)
             && (is_through
                 || self.admit(&open, after.len(), Source::Mapping, may_acquire).await?.is_none())
@@ -90,6 +97,26 @@ impl Client {
         if let Some(file) = self.file_if_open(ino) {
             drop(file.turn.enter(1).await);
         }
+    }
+
+    async fn has_holes(&self, open: &Open, Range { start, end }: Range<u64>) -> Result<bool> {
+        let file = &open.file;
+        // As in `buffer_merged`, the buffer is copied first.
+        let buffered = file.buffer.borrow().as_ref().map(|it| (it.size, it.within(start, end)));
+        let (size, buffered) = match buffered {
+            Some(buffered) => buffered,
+            None => match self.stat(file.ino).await? {
+                attr if attr.allocated >= attr.size => return Ok(false),
+                attr => (attr.size, Vec::new()),
+            },
+        };
+        let end = end.min(size);
+        if end <= start {
+            return Ok(false);
+        }
+        let mut runs = self.committed_runs(file.ino, start, end).await?.1;
+        buffered.into_iter().for_each(|extent| runs.lay(extent));
+        Ok(runs.within(start, end).map(|it| it.data.size()).sum::<u64>() < end - start)
     }
 
     async fn commit_runs(
