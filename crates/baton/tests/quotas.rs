@@ -132,3 +132,26 @@ for name, stored in dict(half=b'o' * 2**20 + bytes(2**20), dot=bytes(99) + b'o' 
         done"#,
     );
 }
+
+#[test]
+fn stores_into_a_mapping_stay_within_a_quota() {
+    sh(
+        &Cluster::up(),
+        r#"mkdir mnt/0/show; baton quota set show --bytes 1M; truncate -s 32M mnt/0/show/image
+        python3 -c "import mmap, os
+mapping = mmap.mmap(os.open('mnt/0/show/image', os.O_RDWR), 0)
+for _ in range(32): mapping.write(b'x' * 2**20); mapping.flush()" || echo 'the program was stopped'
+        test $(tr -d '\0' < mnt/1/show/image | wc -c) -le $((25 << 20))"#,
+    );
+}
+
+#[test]
+fn a_sparse_file_at_a_full_quota_can_be_read_through_a_writable_mapping() {
+    sh(
+        &Cluster::up(),
+        r#"mkdir mnt/0/show; head -c 2M /dev/zero > mnt/0/show/image; truncate -s 4M mnt/0/show/image
+        baton quota set show --bytes 1M
+        python3 -c "import mmap, os
+assert mmap.mmap(os.open('mnt/1/show/image', os.O_RDWR), 0)[:] == bytes(4 << 20)""#,
+    );
+}

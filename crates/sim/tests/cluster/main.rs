@@ -52,3 +52,4 @@ mod trust;
 mod waits;
 mod walks;
 mod watchers;
+mod ways_in;

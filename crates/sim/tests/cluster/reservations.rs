@@ -252,3 +252,13 @@ fn shards_that_hear_nothing_of_each_other_share_what_was_left() {
         assert!(stage.walk_below(top).await.bytes >= 10 * BIG);
     });
 }
+
+#[test]
+fn a_directory_that_is_moved_in_does_not_leave_its_tree_over_the_quota() {
+    play_once(0, async |stage| {
+        let (top, tree) = (stage.mkdir(ROOT, "top").await, stage.mkdir(ROOT, "tree").await);
+        stage.save(tree, "f").await.unwrap();
+        stage.limit(top, Some(BIG - 1), None).await;
+        assert_eq!(stage.shift(ROOT, "tree", top).await, Err(Errno::DQUOT));
+    });
+}

@@ -325,6 +325,32 @@ fn a_job_that_fills_the_disks_costs_no_snapshot_that_keeps_little() {
 }
 
 #[test]
+fn a_job_that_fills_the_shards_with_small_files_costs_no_snapshot() {
+    play_once(0, async |stage| {
+        stage.a.put(ROOT, &name("scene"), 0, big(1)).await.unwrap();
+        stage.until(|status| status.snapshots.scheduled == 1).await;
+        for node in (0..5).map(NodeId) {
+            let faults = DiskFaults { capacity: 64 << 20, ..Default::default() };
+            stage.world.set_disk_faults(node, faults);
+        }
+        let mut next = 0;
+        let put = async |it: u32| {
+            stage.a.put(ROOT, &name(&it.to_string()), 0, vec![7; 10_000].into()).await
+        };
+        // A checkpoint may give a little room back.
+        for _ in 0..30 {
+            stage.world.sleep(SECOND).await;
+            next += 1;
+            while put(next).await.is_ok() {
+                next += 1;
+            }
+        }
+        assert_eq!(stage.status().await.snapshots.scheduled, 1);
+        stage.a.remove(ROOT, &name("scene"), false).await.unwrap();
+    });
+}
+
+#[test]
 fn full_disks_cost_no_snapshot_while_the_schedule_is_off() {
     // Large files fill the stores, and small ones the shards.
     for (capacity, size) in [(120 << 20, 1 << 20), (64 << 20, 10_000)] {
