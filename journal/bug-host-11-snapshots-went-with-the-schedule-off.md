@@ -20,4 +20,8 @@ which is 133 GiB of files at 400 nodes. So the latest ones stay. The test is `a_
 A floor was built too ("Never drop the latest scheduled snapshot for room"), and taken out. Any one snapshot has all the old files, so deleting those freed nothing:
 in the simulator's `full_disks_cost_the_scheduled_snapshots_and_never_a_named_one` the cluster stayed full. A farm that cannot write until an operator comes is the worse bug.
 
+The same threshold was tried for shards that small files have filled ("Try sparing snapshots that keep little when the shards are full"), and taken out.
+On a simulated cluster the snapshot stayed, but deleting any file that it had gave `ENOSPC`. `a_job_that_fills_the_shards_with_small_files_costs_no_snapshot` demands both, and is expected to fail.
+Not tried: to let such a deletion wait while only the snapshots that have its file are dropped. Deleting one old file would still cost them all.
+
 **What is left.** Snapshots that keep more than that are dropped, and all are once small files have filled most shards.

@@ -20,8 +20,7 @@ None of those was built.
 ## What is left
 
 - A file is uncounted between its unlink and the census, and as long after a change of leader. The census skips files that an expired node may have open.
-- Stores into a mapping of a sparse file still have no bound. FUSE tells of no write fault, and to refuse the write-back [loses data](bug-user-2-accepted-writes-are-refused-for-room.md). Nothing was tried.
-- A directory that is moved in is still counted only afterwards.
+- [Mapped stores and directories that are moved in](bug-quota-overshoot.md) still pass a quota.
 
 **Cost.** While there are quotas, a read of the inode after each write. While a shard counts such a file, a question to its holder every 2 s and before each refusal under its quota, which a silent holder delays by 2 to 4 s. Nothing was timed.
 

@@ -189,9 +189,7 @@ impl ShardRole {
         self.route(move |f, g: &GetAccounts| is(Role::Admin, f, g.shard), Leader::get_accounts);
         self.route(move |f, a: &AuditAccounts| is(Role::Admin, f, a.shard), Leader::audit_accounts);
         self.route(
-            move |f, s: &SumDirectory| {
-                is(Role::Admin, f, s.dir.shard()).or(is(Role::Shard, f, s.dir.shard()))
-            },
+            move |f, s: &SumDirectory| is(Role::Admin, f, s.dir.shard()),
             Leader::sum_directory,
         );
         self.route(move |f, s: &SumFiles| is(Role::Admin, f, s.shard), Leader::sum_files);

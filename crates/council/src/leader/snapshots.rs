@@ -112,7 +112,7 @@ impl Leader {
                 continue;
             }
             let Summary { lacks_room, pinned, .. } = self.summarize_snapshots();
-            if self.most_shards_are_cramped() && pinned > self.trifle() {
+            if self.most_shards_are_cramped() {
                 // Nothing that any of them has can be deleted.
                 self.drop_for_room(usize::MAX).await;
             } else if lacks_room && pinned > self.trifle() {

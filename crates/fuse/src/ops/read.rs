@@ -97,18 +97,6 @@ impl Filesystem {
             let held = self.caches.hold_read(ino, pages.clone());
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
-            if self.caches.needs_twins(ino)
-                && parts.concat().chunks(4096).any(|page| page.iter().all(|byte| *byte == 0))
-                && self.client.stat(ino).await.is_ok_and(|it| it.allocated < it.size)
-                && self
-                    .client
-                    .headroom(ino)
-                    .await
-                    .and_then(|it| it.bytes)
-                    .is_some_and(|it| it.free == 0)
-            {
-                return Err(Errno::DQUOT);
-            }
             self.clear_for_pages(request).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
             let (bytes, mut fallen) = (args.offset..args.offset + len, None);

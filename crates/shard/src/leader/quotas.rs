@@ -249,18 +249,7 @@ impl Leader {
         }
         let growth = async |Entry { ino, kind }, from, to| {
             let Sighting { attr, project, .. } = self.look(ino, None).await?;
-            let mut amount = attr.as_ref().map(Amount::of).unwrap_or_default();
-            let mut pages =
-                Vec::from_iter((kind == Kind::Dir && to != ProjectId::NONE).then_some((ino, 0)));
-            while let Some((dir, after)) = pages.pop() {
-                let ask = baton_wire::audit::SumDirectory { dir, after };
-                let summed = self.call_shard(dir.shard(), &ask, PEER_PATIENCE).await?;
-                let files = summed.owners.values().chain(summed.linked.iter().map(|it| &it.2));
-                amount = files.fold(amount, |sum, it| sum + *it);
-                amount.files += summed.directories.len() as u64;
-                pages.extend(summed.directories.iter().map(|it| (it.1, 0)));
-                pages.extend(summed.next.map(|next| (dir, next)));
-            }
+            let amount = attr.as_ref().map(Amount::of).unwrap_or_default();
             let is_linked = kind != Kind::Dir && attr.is_some_and(|it| it.nlink > 1);
             // Its other names may have it counted where it goes, or keep it counted where it was.
             let (from, freed) =
