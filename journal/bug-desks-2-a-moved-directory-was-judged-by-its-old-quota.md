@@ -18,6 +18,14 @@ The shard then weighs a refused change again, and has it repeated if its project
 
 None was built.
 
-**Cost.** A refused move asks every shard. A refusal waits for as long as directories keep leaving its quota, and gives `EIO` once the caller's patience has run out.
+**Cost.** A refused move asks every shard. A refusal takes 2 s while directories keep leaving its quota.
 
 **Tests.** The simulator's `recounts::*`. Two failed before; the third shows that another tree's recount holds nothing up.
+
+## shares-1: the wait had no end
+
+An outside tester of these fixes (a model) moved 70 directories a second out of a quota. A write that did not fit then hung for 76 s, and gave `EIO`. Each move started its poll again.
+
+A refusal now waits 2 s for recounts, and then goes by the counts. The test is `directories_that_keep_leaving_a_quota_do_not_hold_a_refusal_up_for_ever`.
+
+**What is left.** A recount that takes longer still gives the false `EDQUOT`. Only moves from before the request matter, so the cure is for each recount to carry the date of its move from shard to shard. That has not been tried.

@@ -1,8 +1,12 @@
 //! What the council's leader knows of the room under quotas: the shards' reports, and its own reservations.
 //! None of it is logged.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use baton_host::Time;
 use baton_wire::{
     Life, ProjectId, ShardId,
     map::ClusterMap,
@@ -10,6 +14,9 @@ use baton_wire::{
         Accounts, Amount, Growth, Orphans, Poll, ShareAccounts, Shared, Shifts, Ticket, add_to,
     },
 };
+
+/// How long a refusal waits for recounts. Those of later moves look like those of earlier ones, and may never end.
+const RECOUNT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Books {
     reports: BTreeMap<ShardId, Report>,
@@ -37,6 +44,8 @@ struct Report {
 struct Reservation {
     growths: Vec<Growth>,
     is_move: bool,
+    /// `None` once that has passed.
+    awaits_recounts_until: Option<Time>,
     stage: Stage,
 }
 
@@ -85,27 +94,30 @@ impl Books {
         }
 
         let (poll, mut charged) = (self.next_poll(), Vec::new());
-        self.reservations.retain(|(judge, ticket), Reservation { growths, is_move, stage }| {
-            let is_over = *judge == shard && under_way.has_ended(*ticket);
-            match *stage {
-                Stage::Asked(_) => {
-                    // The recount may have been handed to a shard that has answered already.
-                    if may_make_room(&self.sum, &shifts, growths, *is_move) {
-                        *stage = Stage::Asked(poll);
+        self.reservations.retain(
+            |(judge, ticket),
+             Reservation { growths, is_move, awaits_recounts_until: until, stage }| {
+                let is_over = *judge == shard && under_way.has_ended(*ticket);
+                match *stage {
+                    Stage::Asked(_) => {
+                        // The recount may have been handed to a shard that has answered already.
+                        if until.is_some() && may_make_room(&self.sum, &shifts, growths, *is_move) {
+                            *stage = Stage::Asked(poll);
+                        }
+                        !is_over
                     }
-                    !is_over
+                    Stage::Held if is_over => {
+                        *stage = Stage::Ended(poll);
+                        charged.extend(growths.iter().map(|it| it.shard));
+                        true
+                    }
+                    Stage::Held => true,
+                    Stage::Ended(poll) => growths.iter().any(|it| {
+                        self.reports.get(&it.shard).is_some_and(|report| report.answered < poll)
+                    }),
                 }
-                Stage::Held if is_over => {
-                    *stage = Stage::Ended(poll);
-                    charged.extend(growths.iter().map(|it| it.shard));
-                    true
-                }
-                Stage::Held => true,
-                Stage::Ended(poll) => growths.iter().any(|it| {
-                    self.reports.get(&it.shard).is_some_and(|report| report.answered < poll)
-                }),
-            }
-        });
+            },
+        );
         self.ask(charged, poll);
     }
 
@@ -123,6 +135,7 @@ impl Books {
         key: (ShardId, Ticket),
         growths: &[Growth],
         is_move: bool,
+        now: Time,
     ) -> Option<Vec<ProjectId>> {
         // Shards then send no reports.
         if map.quotas.is_empty() {
@@ -130,10 +143,13 @@ impl Books {
         }
         let asked = Reservation {
             growths: growths.to_vec(),
+            awaits_recounts_until: Some(now + RECOUNT_PATIENCE),
             is_move,
             stage: Stage::Asked(self.next_poll()),
         };
-        let Stage::Asked(poll) = self.reservations.entry(key).or_insert(asked).stage else {
+        let reservation = self.reservations.entry(key).or_insert(asked);
+        reservation.awaits_recounts_until.take_if(|until| *until < now);
+        let Stage::Asked(poll) = reservation.stage else {
             return Some(Vec::new());
         };
         if !self.call_roll(map) {

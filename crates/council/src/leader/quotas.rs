@@ -65,8 +65,13 @@ impl Leader {
         self.books.borrow_mut().enter(self.council.state().map(), report);
         let pause = report_gap(self.council.state().map().shards.len()) / LOOKS_PER_GAP;
         loop {
-            let lacking =
-                self.books.borrow_mut().reserve(self.council.state().map(), key, &growths, is_move);
+            let lacking = self.books.borrow_mut().reserve(
+                self.council.state().map(),
+                key,
+                &growths,
+                is_move,
+                self.host().now(),
+            );
             self.send_polls();
             match lacking {
                 None => self.host().sleep(pause).await,

@@ -5,7 +5,7 @@ use baton_wire::{Errno, Ino};
 
 use crate::{
     quotas::BIG,
-    script::{ROOT, Stage, big, play},
+    script::{ROOT, SECOND, Stage, big, play},
 };
 
 /// Each level is counted after the one above it.
@@ -62,5 +62,22 @@ fn a_refusal_waits_for_no_recount_of_another_tree() {
         assert_eq!(stage.shift(ROOT, "f", top).await, Err(Errno::DQUOT));
         let listing = stage.accountant().list().await.unwrap();
         assert!(listing.quotas.iter().any(|it| it.used.bytes == BIG), "the recount has ended");
+    });
+}
+
+#[test]
+fn directories_that_keep_leaving_a_quota_do_not_hold_a_refusal_up_for_ever() {
+    play(async |stage| {
+        let top = stage.mkdir(ROOT, "top").await;
+        stage.mkdir(stage.mkdir(top, "job").await, "empty").await;
+        stage.limit(top, Some(BIG - 1), None).await;
+        let moving = async {
+            loop {
+                stage.shift(top, "job", ROOT).await.unwrap();
+                stage.shift(ROOT, "job", top).await.unwrap();
+            }
+        };
+        let writing = async { assert_eq!(stage.save(top, "f").await, Err(Errno::DQUOT)) };
+        let _ = stage.within(3 * SECOND, baton_host::race(moving, writing)).await;
     });
 }
