@@ -64,13 +64,24 @@ fn a_full_cluster_can_be_emptied_on_any_seed() {
     }
 }
 
+/// An open bug: leaders change as the disks fill, and a new one does not know what the mount has open.
 #[test]
 fn a_dead_mount_does_not_keep_a_full_cluster_from_being_emptied() {
+    empty_beside_a_dead_mount(std::time::Duration::ZERO);
+}
+
+#[test]
+fn a_mount_that_dies_in_a_full_cluster_keeps_only_what_it_has_open() {
+    empty_beside_a_dead_mount(2 * MINUTE);
+}
+
+fn empty_beside_a_dead_mount(full_for: std::time::Duration) {
     play_once(1, async |s| {
         let ino = s.quiet_file("scene", big(1)).await;
         let handle = s.c.open(ino, false).await.unwrap();
         s.world.sleep(30 * SECOND).await;
         let listings = fill_with_small_files(s).await;
+        s.world.sleep(full_for).await;
         s.world.isolate(&[NodeId(A.0 + 2)]);
         s.world.sleep(20 * SECOND).await;
         s.a.remove(ROOT, &name("scene"), false).await.unwrap();
