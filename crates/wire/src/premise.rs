@@ -12,6 +12,8 @@ pub const LEVEL: Level = Level(8);
 /// The outcome of a change whose premise no longer holds. Its sender judges it again, and tells no program.
 pub const OUTDATED: Errno = Errno(libc::EKEYEXPIRED);
 pub const ACCESS_LIST: &[u8] = b"system.posix_acl_access";
+/// In a premise's mode: of all its bits, only set-group-id had a say. No inode's mode has this bit.
+const ONLY_SET_GROUP: u16 = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Premise {
@@ -30,8 +32,14 @@ impl Premise {
         Self { ino, mode, uid, gid, list: None, victims_owner: None }
     }
 
+    /// For a verdict on set-group-id, which a `chmod` of the other bits leaves standing.
+    pub fn of_group(attr: &Attr) -> Self {
+        Self { mode: attr.mode | ONLY_SET_GROUP, ..Self::of(attr) }
+    }
+
     pub fn holds_for(&self, attr: &Attr, xattrs: impl FnOnce() -> Vec<(Bytes, Bytes)>) -> bool {
-        (self.mode, self.uid, self.gid) == (attr.mode, attr.uid, attr.gid)
+        let bits = if self.mode & ONLY_SET_GROUP != 0 { libc::S_ISGID as u16 } else { u16::MAX };
+        (self.mode & bits, self.uid, self.gid) == (attr.mode & bits, attr.uid, attr.gid)
             && self.list.is_none_or(|list| list == digest(access_list(&xattrs())))
     }
 }

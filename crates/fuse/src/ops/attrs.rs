@@ -233,7 +233,7 @@ impl Filesystem {
                 }
                 let drop_bit = SetAttr { drop_set_group: true, owner, ..Default::default() };
                 let attr = self.client.set_attr(request.ino, drop_bit).await?;
-                self.client.provided(vec![Premise::of(&attr)], set()).await
+                self.client.provided(vec![Premise::of_group(&attr)], set()).await
             };
             Box::pin(self.by_group(request, set_list)).await
         };

@@ -40,7 +40,7 @@ impl Filesystem {
     }
 
     /// `change` is told whether the caller must lose the inode's set-group-id bit. The kernel's group may be as old
-    /// as its owner, so it is run again if the group or the mode changes first.
+    /// as its owner, so it is run again if the group or that bit changes first.
     pub(super) async fn by_group<T>(
         &self,
         request: &Request,
@@ -53,12 +53,13 @@ impl Filesystem {
                 && caller.gid != attr.gid
                 && is_in_group(request, attr.gid) == Some(false)
                 && !caller::is_capable(request, Capability::KeepSetId, &attr);
-            match self.client.provided(vec![Premise::of(&attr)], change(&attr, is_outsider)).await {
+            let premises = Vec::from_iter((caller.uid != 0).then(|| Premise::of_group(&attr)));
+            match self.client.provided(premises, change(&attr, is_outsider)).await {
                 Err(premise::OUTDATED) => {}
                 outcome => return outcome,
             }
         }
-        tracing::warn!(%ino, "EIO: the group or the mode changed during every attempt");
+        tracing::warn!(%ino, "EIO: the group or set-group-id changed during every attempt");
         Err(Errno::IO)
     }
 
