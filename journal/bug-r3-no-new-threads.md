@@ -15,12 +15,9 @@ They need the `pids` controller, and say so where there is none.
 
 **Cost.** Three idle threads in each process. A standing thread in every pool would have doubled an idle node's threads.
 
-## Two stuck jobs stopped every pool
+## Two stuck jobs stop every pool (open)
 
-**Found by** a reviewer of the known bugs (a model). During such a shortage, any two jobs that stuck in the kernel held up all of a process's purges and disk work.
+**Found by** a reviewer of the known bugs (a model). During such a shortage, any two jobs that stick in the kernel hold up all of a process's purges and disk work.
 
-**Fix.** The reserve has seven threads, and gives one pool at most three. That costs four more idle threads in each process.
-
-**Test.** In `baton-os`: `with_no_new_threads_one_pools_stuck_jobs_hold_up_no_other_pool`, which failed before.
-
-**What remains.** Three stuck jobs hold up their own pool, and six all pools, until a thread can start. Each stuck job keeps a thread, so any reserve has such a bound.
+**Tried,** in "Keep one pool's stuck jobs from taking every reserve thread": seven threads, of which one pool gets at most three. Its unit test passed.
+But an idle node then had 20 threads, and `an_idle_node_is_small_and_unmounts_on_sigterm` allows 16. Six stuck jobs still stopped every pool: each keeps a thread, so any reserve has such a bound. It was removed.

@@ -119,10 +119,6 @@ impl Pool {
     }
 
     fn start_thread(self: &Arc<Self>) -> io::Result<()> {
-        #[cfg(test)]
-        if self.name == tests::BARREN {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
         leave_idle_class();
         let pool = self.clone();
         thread::Builder::new().name(self.name.clone()).spawn(move || pool.work()).map(drop)
@@ -209,23 +205,6 @@ mod tests {
     use std::sync::{Barrier, mpsc};
 
     use super::*;
-
-    /// A pool of this name can start no thread.
-    pub const BARREN: &str = "barren";
-
-    #[test]
-    fn with_no_new_threads_one_pools_stuck_jobs_hold_up_no_other_pool() {
-        let [stuck, other] = [(); 2].map(|()| Pool::new(BARREN.into(), 64));
-        let (gate, (done, results)) = (Arc::new(Mutex::new(())), mpsc::channel());
-        let _shut = gate.lock().unwrap();
-        for (pool, count) in [(&stuck, 20), (&other, 2)] {
-            for gate in vec![gate.clone(); count] {
-                pool.run(Box::new(move || drop(gate.lock())));
-            }
-        }
-        other.run(Box::new(move || _ = done.send(())));
-        results.recv_timeout(Duration::from_secs(20)).unwrap();
-    }
 
     #[test]
     fn jobs_overlap_up_to_the_limit_and_all_run() {

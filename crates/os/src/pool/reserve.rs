@@ -1,8 +1,7 @@
 //! Threads that are started early and kept, for the times when the machine can start no more.
 //!
 //! They do the jobs of the threads that pools could not start, and keep trying to start those. Any
-//! job may stick in the kernel, so the last free one takes no job and only tries. Nor can one
-//! pool take all the others.
+//! job may stick in the kernel, so the last free one takes no job and only tries.
 
 use std::{
     collections::VecDeque,
@@ -13,20 +12,17 @@ use std::{
 
 use super::Pool;
 
-const DUTIES_PER_POOL: usize = 3;
-const THREADS: usize = 2 * DUTIES_PER_POOL + 1;
+const THREADS: usize = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
-static RESERVE: Mutex<Reserve> =
-    Mutex::new(Reserve { owed: VecDeque::new(), threads: 0, busy: Vec::new() });
+static RESERVE: Mutex<Reserve> = Mutex::new(Reserve { owed: VecDeque::new(), threads: 0, busy: 0 });
 static DEBT_ARRIVED: Condvar = Condvar::new();
 
 struct Reserve {
     /// A pool is here once for each thread that it lacks.
     owed: VecDeque<Arc<Pool>>,
     threads: usize,
-    /// A pool is here once for each of its jobs that one of them is doing.
-    busy: Vec<Arc<Pool>>,
+    busy: usize,
 }
 
 /// Brings the reserve up to strength, as far as the machine allows.
@@ -49,7 +45,7 @@ fn stand_by() {
         let waited = DEBT_ARRIVED.wait_while(lock(), |reserve| reserve.owed.is_empty());
         let pool = waited.unwrap_or_else(PoisonError::into_inner).owed.pop_front();
         let Some(pool) = pool.filter(|pool| pool.start_thread().is_err()) else { continue };
-        if !take_duty(&pool) {
+        if !take_duty() {
             owe_thread(pool);
             thread::sleep(RETRY_AFTER);
             continue;
@@ -58,20 +54,19 @@ fn stand_by() {
         if let Some(job) = state.begin_job() {
             drop(state);
             pool.finish(job);
-            owe_thread(pool.clone());
+            owe_thread(pool);
         } else {
             state.threads -= 1;
             drop(state);
         }
-        lock().busy.extract_if(.., |it| Arc::ptr_eq(it, &pool)).next();
+        lock().busy -= 1;
     }
 }
 
-fn take_duty(pool: &Arc<Pool>) -> bool {
+fn take_duty() -> bool {
     let mut reserve = lock();
-    let can_be_spared = reserve.busy.len() + 1 < reserve.threads
-        && reserve.busy.iter().filter(|it| Arc::ptr_eq(it, pool)).count() < DUTIES_PER_POOL;
-    reserve.busy.extend(can_be_spared.then(|| pool.clone()));
+    let can_be_spared = reserve.busy + 1 < reserve.threads;
+    reserve.busy += usize::from(can_be_spared);
     can_be_spared
 }
 
