@@ -17,7 +17,7 @@ use baton_wire::timing::WINDOW;
 use rustix::fs::{AtFlags, XattrFlags, fgetxattr, setxattr, statat};
 
 use crate::{
-    common::{Cluster, rise_of, signals::signal, within},
+    common::{Cluster, held::Held, rise_of, signals::signal, within},
     ids::handle,
     names::{NOBODY, as_nobody, directory},
     rounds,
@@ -111,24 +111,13 @@ fn beside_frozen_node<T: Send>(
     change: impl FnOnce(),
     look: impl FnOnce() -> T + Send,
 ) -> T {
-    let watchers = ["pid", "mount-sentry"].map(|kind| {
-        let pid = fs::read_to_string(cluster.dir().join(format!("pid/supervisor-0.{kind}")));
-        pid.unwrap().trim().parse::<libc::pid_t>().unwrap()
-    });
-    // They would wake from a mere stop.
-    let debug = |request| {
-        for pid in watchers {
-            // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
-            within(SOON, || (unsafe { libc::ptrace(request, pid, 0, 0) } == 0).then_some(()));
-        }
-    };
-    [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(debug);
+    let watchers = [Held::supervisor(cluster, 0), Held::sentry(cluster, 0)];
     signal(cluster.pid(0), libc::SIGSTOP);
     change();
     thread::scope(|scope| {
         let seen = scope.spawn(look);
         thread::sleep(Duration::from_millis(300));
-        debug(libc::PTRACE_DETACH);
+        drop(watchers);
         signal(cluster.pid(0), libc::SIGCONT);
         seen.join().unwrap()
     })

@@ -265,9 +265,18 @@ fn a_move_waits_for_a_walker_that_is_on_a_processor_and_does_not_get_on() {
     mover.join().unwrap();
 }
 
-/// The daemon is shown a thread that seems starved, and so keeps lending it a processor while it forks.
 #[test]
 fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
+    fork_during_loans(libc::SCHED_OTHER, 19);
+}
+
+#[test]
+fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_idle_policy() {
+    fork_during_loans(libc::SCHED_IDLE, 0);
+}
+
+/// The daemon is shown a thread that seems starved, and so keeps lending it a processor while it forks.
+fn fork_during_loans(own_policy: libc::c_int, nicer_by: i32) {
     if !std::process::Command::new("chrt").args(["--fifo", "2", "true"]).status().unwrap().success()
     {
         return eprintln!("NOT TESTED: nothing may be real-time here");
@@ -279,7 +288,10 @@ fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
     let _idler = Program::within(&here.join("blue"));
     let (asked, has_asked) = std::sync::mpsc::channel();
     let job = || {
-        rustix::process::setpriority_process(None, 19).unwrap();
+        let niceness = rustix::process::nice(nicer_by).unwrap();
+        let parameters = libc::sched_param { sched_priority: 0 };
+        // SAFETY: the parameters outlive the call.
+        assert_eq!(unsafe { libc::sched_setscheduler(0, own_policy, &raw const parameters) }, 0);
         let _starved = Starved::on_its_processor(&cluster);
         assert!(!here.join("absent").exists());
         asked.send(()).unwrap();
@@ -302,7 +314,7 @@ fn the_children_of_a_thread_that_is_lent_a_processor_keep_its_low_priority() {
             while !is_real_time() {
                 assert!(began.elapsed() < Duration::from_secs(60), "it has had too few loans");
             }
-            assert_eq!(thread::spawn(priority).join().unwrap(), (libc::SCHED_OTHER, Ok(19)));
+            assert_eq!(thread::spawn(priority).join().unwrap(), (own_policy, Ok(niceness)));
         }
     };
     thread::scope(|scope| {

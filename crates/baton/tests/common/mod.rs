@@ -4,6 +4,7 @@
 
 pub mod cgroup;
 pub mod gate;
+pub mod held;
 pub mod jam;
 pub mod load;
 pub mod runbook;

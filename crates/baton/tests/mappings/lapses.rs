@@ -1,6 +1,7 @@
 //! A node that is out of touch while another changes a file. Its programs may wait, and no more.
 
 use std::{
+    cell::Cell,
     fs::{self, File},
     io::{self, IoSlice, Seek, SeekFrom, Write},
     num::NonZero,
@@ -26,6 +27,7 @@ use crate::{
     common::{
         Cluster,
         gate::{await_lapse, is_open},
+        held::Held,
         load::status,
         within,
     },
@@ -175,9 +177,11 @@ fn a_supervisor_that_is_killed_is_replaced() {
     check_mapping(&cluster, None, |_| {});
 }
 
+/// The sentry is held, since it would cover for a supervisor that fails to wake.
 #[test]
 fn a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped() {
     let cluster = Cluster::up();
+    let _sentry = Held::sentry(&cluster, NODE);
     check_mapping(&cluster, Some(supervisor(&cluster)), |_| {});
 }
 
@@ -201,6 +205,7 @@ fn a_mapping_is_not_old_between_the_death_of_both_processes_and_the_next_start()
 fn a_mapping_is_not_old_though_the_supervisor_is_stopped_again_as_the_window_ends() {
     let cluster = Cluster::up();
     let supervisor = supervisor(&cluster);
+    let _sentry = Held::sentry(&cluster, NODE);
     check_mapping(&cluster, Some(supervisor), |_| {
         within(PATIENT, || (!is_open(cluster.pid(NODE))).then_some(()));
         signal(supervisor, libc::SIGSTOP);
@@ -209,10 +214,18 @@ fn a_mapping_is_not_old_though_the_supervisor_is_stopped_again_as_the_window_end
 
 #[test]
 fn sendfile_does_not_end_early_while_daemon_and_supervisor_are_both_stopped() {
-    let both =
-        |what| move |it: &Cluster| [it.pid(NODE), supervisor(it)].map(|pid| signal(pid, what))[0];
+    let both = |it: &Cluster, what| [it.pid(NODE), supervisor(it)].map(|pid| signal(pid, what))[0];
     let open = |path: &Path| File::open(path).unwrap();
-    assert_eq!(sent_after(open, both(libc::SIGSTOP), both(libc::SIGCONT)).unwrap(), b"new");
+    let sentry = Cell::new(None);
+    let stop = |cluster: &Cluster| {
+        sentry.set(Some(Held::sentry(cluster, NODE)));
+        both(cluster, libc::SIGSTOP);
+    };
+    let resume = |cluster: &Cluster| {
+        both(cluster, libc::SIGCONT);
+        sentry.set(None);
+    };
+    assert_eq!(sent_after(open, stop, resume).unwrap(), b"new");
 }
 
 /// It does not wait long for its purge, so on a busy machine a second node gets a chance.

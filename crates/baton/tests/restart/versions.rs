@@ -26,6 +26,7 @@ fn a_reload_replaces_the_ebpf_programs_even_while_they_are_attached() {
                 .filter_map(|it| Some(it.lines().find(|it| it.starts_with("prog_id"))?.to_owned())),
         )
     };
+    assert!(attached().len() >= 2, "a page was filled before the programs were attached");
     let old = within(SOON, || Some(attached()).filter(|old| old.len() == 2));
     farm.run("baton dev reload . 0");
     within(3 * SOON, || Some(attached()).filter(|new| new.len() == 2 && new.is_disjoint(&old)));

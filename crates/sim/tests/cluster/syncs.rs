@@ -205,6 +205,23 @@ fn a_write_token_that_has_been_seized_unheard_vouches_for_nothing() {
     });
 }
 
+#[test]
+fn a_write_token_that_has_been_seized_unheard_after_a_write_vouches_for_nothing() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let stale = s.a.open(ino, true).await.unwrap();
+        s.a.write(ino, stale, 0, text("old")).await.unwrap();
+        s.a.sync(stale).await.unwrap();
+        drop_recalls_to_a(s);
+        s.b.get(ino).await.unwrap();
+        let writer = s.b.open(ino, true).await.unwrap();
+        s.world.sleep(5 * SECOND).await;
+        s.b.write(ino, writer, 0, big(1)).await.unwrap();
+        s.a.sync(stale).await.unwrap();
+        assert_eq!(s.c.stat(ino).await.unwrap().size, big(1).len() as u64);
+    });
+}
+
 fn drop_recalls_to_a(s: &Stage) {
     s.intercept(baton_world::Verdict::Drop, |it| {
         it.to.node == A && it.method() == RecallWrite::METHOD
