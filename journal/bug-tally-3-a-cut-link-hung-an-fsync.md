@@ -9,6 +9,6 @@
 **Fix.** One list in `shard/src/relays.rs` now says both what a leader may send that way and what nodes pass on, so a third such mistake does not compile.
 The census of open files is on it too. It had no way round, so a cut link kept unlinked files from being freed.
 
-**What is left.** `StillOpen` and `AwaitReleases` still go only directly. Silence there means "still open" and "still locked", after a bounded wait.
+**What is left.** `AwaitReleases`, between mounts, still goes only directly. Silence there means "still locked", after a bounded wait.
 
 **Tests.** `stores::an_fsync_saves_the_stores_of_a_node_that_the_files_leader_cannot_reach`, and the simulator's `cuts::an_unlinked_file_is_freed_though_its_leader_cannot_reach_a_mount`. Both fail without the fix.

@@ -7,7 +7,9 @@ use std::time::Duration;
 use baton_rpc::{MapWatch, Rpc, relay};
 use baton_wire::{
     Address, Call, NodeId, ShardId,
-    token::{Census, InUse, Purge, Push, Recall, RecallWrite, Refresh, SaveStores, YieldPages},
+    token::{
+        Census, InUse, Purge, Push, Recall, RecallWrite, Refresh, SaveStores, StillOpen, YieldPages,
+    },
 };
 
 use crate::peer::{Finish, Inherit, Propose, Resolve, Sight};
@@ -26,7 +28,7 @@ macro_rules! relayable {
 
 relayable! {
     Sight, Propose, Finish, Resolve, Inherit,
-    Recall, RecallWrite, Refresh, YieldPages, Push, Purge, InUse, SaveStores, Census
+    Recall, RecallWrite, Refresh, YieldPages, Push, Purge, InUse, SaveStores, Census, StillOpen
 }
 
 pub struct Routes(relay::Routes);

@@ -137,7 +137,14 @@ impl Leader {
             return Vec::new();
         }
         let ask = StillOpen { inos: inos.to_vec() };
-        let answer = self.rpc.call(node, &ask, HOLDER_PATIENCE).await;
-        answer.unwrap_or(ask.inos)
+        // Only a second attempt goes round a link that has just been cut.
+        let attempts = async {
+            match self.routes.call_within(node, &ask, HOLDER_PATIENCE / 4).await {
+                None => self.routes.call_within(node, &ask, HOLDER_PATIENCE).await,
+                answer => answer,
+            }
+        };
+        let answer = self.host().timeout(HOLDER_PATIENCE, attempts).await;
+        answer.ok().flatten().unwrap_or(ask.inos)
     }
 }

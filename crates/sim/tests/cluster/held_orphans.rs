@@ -105,3 +105,20 @@ fn a_silent_holder_does_not_hold_up_another_quota() {
         }
     });
 }
+
+#[test]
+fn a_close_gives_room_back_though_the_leader_cannot_reach_the_holder() {
+    play(async |stage| {
+        let (top, mut handles) = (room_for_three(stage).await, Vec::new());
+        for _ in 0..3 {
+            handles.push(stage.a.open(stage.save(top, "old").await.unwrap(), false).await.unwrap());
+            stage.b.remove(top, &name("old"), false).await.unwrap();
+        }
+        stage.world.sleep(30 * SECOND).await;
+        stage.world.partition(&[A], &[stage.leader_of(top).await]);
+        for handle in handles {
+            stage.a.close(handle).await.unwrap();
+        }
+        stage.b.put(top, &name("new"), 0, big(1)).await.unwrap();
+    });
+}
