@@ -193,12 +193,18 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 **Found in 0.3.0, or in its fixes.** Most ids begin with the name of their tester's part.
 
 - [A compaction could keep a committed link from being counted](bug-a-compaction-beside-a-transaction.md)
+- [A crash revived a fenced descriptor](bug-a-crash-revived-a-fenced-descriptor.md)
+- [A race with `chgrp` kept set-group-id for a non-member](bug-a-race-with-chgrp-kept-set-group-id.md)
 - [A reload kept the old release's eBPF programs](bug-a-reload-kept-the-old-ebpf-programs.md)
+- [Unmount](bug-a-transient-node-could-not-be-unmounted.md): a transient node could not be unmounted
 - [A truncation's reply undid a refresh](bug-a-truncations-reply-undid-a-refresh.md)
 - [admin-1, admin-3, admin-6 to admin-8](bug-admin-1-the-new-steps-still-lost-files.md): flaws in the backup and the new restore steps
 - [After a pause](bug-after-a-pause-fenced-files-were-refreshed.md): calls waited behind the refresh of fenced files (partly fixed)
 - [allowances-1 to -5](bug-allowances-1-gaps-in-the-promise-of-room.md): gaps in the promise of room
+- [brim-2](bug-brim-2-a-dead-mount-kept-a-full-cluster-full.md): a dead mount kept a full cluster full
 - [brim-2 to brim-4](bug-brim-2-gaps-in-three-fixes.md): gaps in three fixes (open)
+- [brim-3](bug-brim-3-appenders-that-were-not-declared.md): positions were wrong if `O_APPEND` came after the `open`
+- [brim-4](bug-brim-4-a-returned-writer-was-not-asked.md): a program ran beside a writer whose node had been away
 - [connectors-2 and connectors-7](bug-connectors-2-samba-and-locked-ranges.md): Samba truncated and read locked ranges
 - [connectors-3](bug-connectors-3-a-rejoined-machine-forgot-lost-locks.md): a machine that joined again forgot its lost locks
 - [connectors-4](bug-connectors-4-du-filled-the-node.md): a user's `baton du` took gigabytes in the node
@@ -207,8 +213,11 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [connectors-8, programs-1, programs-4](bug-connectors-8-cp-mixed-files.md): `baton cp` mixed files, and `baton rm` ignored a slash
 - [Container](bug-container-a-read-only-view-became-writable.md): a read-only container got a writable tree
 - [core-1, core-2](bug-core-1-a-council-of-two-could-not-restart.md): a recovery that had stopped half way could not be finished
-- [Crossed](bug-crossed-renames-hung.md): renames and an unlink on two nodes hung for over a minute (open)
+- [Crossed](bug-crossed-renames-hung.md): a rename and a removal on two nodes hung for over a minute
 - [data-3](bug-data-3-a-ring-write-inside-a-file.md): an `io_uring` write in the middle of a file gives `ESTALE`
+- [desks-1](bug-desks-1-a-silent-leader-hid-files.md): a silent leader made a user's files seem absent
+- [desks-2](bug-desks-2-a-moved-directory-was-judged-by-its-old-quota.md): a moved directory was judged by its old quota
+- [desks-3](bug-desks-3-mapped-zeros-stayed-holes.md): zeros that were stored through a mapping stayed holes
 - [holders-1](bug-holders-1-a-false-end-under-a-lost-lock.md): a reader that had lost its lock got a false end of file
 - [holders-6](bug-holders-6-a-timer-loses-a-waiters-place.md): a program with an interval timer never got a busy lock
 - [holders-9 and F2+b](bug-holders-9-many-lost-locks-slow-every-call.md): many lost locks, or one stuck process, held up every call on the node
@@ -223,8 +232,10 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [host-7 and host-8](bug-host-7-fstab-and-a-late-cluster.md): with fstab, jobs ran without the tree
 - [host-9](bug-host-9-systemd-refused-the-door.md): systemd never stored the door
 - [host-11](bug-host-11-snapshots-went-with-the-schedule-off.md): full disks dropped snapshots though the schedule was off
+- [Two imports removed each other's drafts](bug-imports-removed-each-others-drafts.md)
 - [jobs-2 and jobs-8](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md): one job's lost lock gave other programs errors
 - [jobs-4 and jobs-6](bug-jobs-4-when-a-push-is-given-up.md): pushes were given up too early, and too late
+- [K3](bug-k3-waiting-for-a-readers-lease.md): waiting a whole lease for a node that has the file open (tried, and removed)
 - [K4+a](bug-k4-msync-missed-a-page-that-was-yet-to-be-dirtied.md): `msync` missed a page that a disk had filled
 - [K4+b](bug-k4-waiting-for-pins-before-a-yield.md): a purge still loses direct I/O into a mapping (open)
 - [K8, reloads-3](bug-k8-a-move-was-answered-by-an-old-clock.md): a move was answered by the clock of the one before
@@ -232,6 +243,14 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K17+a](bug-k17-munmap-during-a-purge.md): `munmap` after `close` saved nothing during a purge (partly open)
 - [K24+](bug-k24-a-lost-read-after-its-mapping-had-gone.md): a lost read went unreported once its mapping had gone
 - [K25, reloads-4](bug-k25-a-new-leader-purged-owned-pages.md): a change of leader purged pages that direct I/O was filling
+- [keeper-1](bug-keeper-1-holes-were-read.md): one vast sparse file stalled the backup
+- [keeper-2](bug-keeper-2-very-long-paths.md): a path of over 4,096 bytes failed every backup
+- [keeper-3](bug-keeper-3-the-backup-kept-a-parted-link.md): the backup gave a file another's mode
+- [keeper-4](bug-keeper-4-an-orphan-escaped-the-outer-quota.md): an open file escaped the outer quota when the inner one ended
+- [keeper-5](bug-keeper-5-a-silent-holder-delayed-other-quotas.md): a paused node's temporary file held up moves into another quota
+- [keeper-6](bug-keeper-6-fallocate-was-charged-for-a-hole.md): `fallocate` was charged for the hole before its range
+- [keeper-7](bug-keeper-7-a-size-that-never-reached-the-disk.md): a node trusted a size that never reached the disk
+- [keeper-9](bug-keeper-9-an-unreadable-log-was-never-rebuilt.md): a log that could not be read was never rebuilt
 - [L1+a](bug-l1-a-tripwire-for-syncfs.md): `syncfs` missed stores, and saved nothing before Linux 6.16 (partly open)
 - [L1+b](bug-l1-syncfs-with-no-sure-barrier.md): `syncfs` with no sure barrier (partly open)
 - [ledger-1](bug-ledger-1-a-purge-had-no-way-round-a-cut.md): one cut link hung `msync` on other nodes
@@ -255,6 +274,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [programs-7](bug-programs-7-a-renamed-link-shows-as-deleted.md): a hard-linked file that is renamed on its own node shows as deleted
 - [programs-9](bug-programs-9-warm-leaves-the-disk-cache-empty.md): `baton warm` succeeds and leaves the disk cache empty
 - [Quota+](bug-quota-open-unlinked-files.md): open unlinked files passed a quota without bound
+- [Quota+](bug-quota-overshoot.md): three ways past a quota
 - [rebuild-1](bug-rebuild-1-slow-disks-ended-the-council.md): on slow disks the council deposed its leader, and could not elect another
 - [rebuild-2](bug-rebuild-2-renames-stop-a-full-cluster.md): renaming files on a full cluster stops it
 - [rebuild-3](bug-rebuild-3-a-reload-on-a-failed-disk.md): a reload on a failed disk ends a working mount
@@ -265,6 +285,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [reloads-2](bug-reloads-2-a-starved-copy-got-a-false-end.md): a starved `copy_file_range` got a false end
 - [reloads-5](bug-reloads-5-a-reload-refuses-a-copy.md): a planned reload gives `copy_file_range` `EPERM`
 - [reloads-6](bug-reloads-6-a-move-waits-for-a-background-job.md): a directory's rename waits with no limit for a background job on another node (partly open)
+- [Frequent reloads lost removed files that were in use](bug-reloads-outran-the-keep-alives.md)
 - [rights-5](bug-rights-5-set-id-bits-survive.md): set-id bits survive two changes that clear them elsewhere
 - [rollout-1 to rollout-4](bug-rollout-1-four-slips-of-the-operators-tools.md): drains, imports and backups at their edges
 - [rollout-5](bug-rollout-5-a-crash-during-a-takeover.md): one crash during a takeover ended the mount
@@ -273,11 +294,13 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [runbook-3](bug-runbook-3-lost-seats-formed-their-old-council.md): lost seats booted and served the old tree
 - [runbook-6, runbook-5, Read-only+](bug-runbook-6-a-recovery-undid-decisions.md): a recovery undid operators' decisions
 - [runbook-7, runbook-8](bug-runbook-7-a-recovery-changed-a-snapshot.md): a recovery changed a snapshot, or left one incomplete
+- [sentries-2](bug-sentries-2-a-job-was-killed-over-an-unchanged-file.md): a job was killed over a file that had not changed
 - [shards-2](bug-shards-2-a-half-restored-file-was-kept.md): a repair kept a half-restored file
 - [shards-3](bug-shards-3-an-evicted-node-wrote-on.md): an evicted node's later change was applied
 - [shards-4](bug-shards-4-a-new-directory-was-undone.md): a recovery undid a new directory that had files in it
 - [shards-5](bug-shards-5-a-false-alarm-while-reclaiming.md): `fsck` raised an alarm while deleted files were reclaimed
 - [shards-7](bug-shards-7-mkdir-filled-a-full-shard.md): `mkdir` elsewhere used up a full shard's reserve
+- [shares-3](bug-shares-3-a-cut-link-kept-room-taken.md): a cut link kept closed files' room taken
 - [snapshots-2 and user-5](bug-snapshots-2-a-deleted-snapshot-under-a-new-name.md): a node's `snapshots` directory answered wrongly
 - [snapshots-3, -4 and -5](bug-snapshots-3-quotas-are-judged-by-old-figures.md): quotas were judged by old figures
 - [stores-1, shards-6](bug-stores-1-maintenance-blocked-saves.md): nodes in maintenance were never given a trio
@@ -289,7 +312,10 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [stress-1](bug-stress-1-lock-waiters-jam-their-shard.md): a few thousand waiters for one lock jammed their shard
 - [stress-3](bug-stress-3-a-mount-with-no-descriptors.md): a mount with no descriptors gave errors, and an old `getcwd`
 - [stress-4](bug-stress-4-read-ahead-uses-up-the-purgers.md): read-ahead on a stalled holder's files blocks other files
-- [syncs-3](bug-syncs-3-a-starved-stop-gives-up.md): a stop on a starved machine gives up on its pages (open)
+- [syncs-3](bug-syncs-3-a-starved-stop-gives-up.md): a stop gave up on stores that it was still saving
+- [tally-1](bug-tally-1-renames-over-empty-directories-stalled.md): renames over empty directories waited for each other
+- [tally-3](bug-tally-3-a-cut-link-hung-an-fsync.md): one cut link hung `fsync` of a mapped file
+- [tally-5](bug-tally-5-a-move-waited-for-its-own-lock.md): a directory's move waited for its own lock
 - [trail-1 to trail-4](bug-trail-1-a-stop-dropped-stores.md): losses around a stop and start
 - [trail-5, jobs-7](bug-trail-5-a-stop-left-old-pages.md): a clean stop left old pages and ends
 - [trail-6, trail-7](bug-trail-6-a-crash-invented-losses.md): a crash gave errors though nothing was lost
@@ -306,3 +332,4 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A mount's long waits showed nowhere](bug-waits-were-invisible.md)
 - [A user's requests cost a node too much](bug-what-a-user-can-cost-a-node.md)
 - [X6+](bug-x6-old-permissions-after-a-timeout.md): an `open` passed by permissions from before a `chmod`
+- [X13+](bug-x13-contended-renames-aborted-each-other.md): contended renames between shards aborted each other
