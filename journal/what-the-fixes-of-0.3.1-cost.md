@@ -35,3 +35,18 @@ The same method, at "Take the second gate out". No run had an error or a wrong a
 | `stream`, MB/s read | 1,175, 2,478, 2,323 | 1,678, 2,466, 1,764 |
 
 Appends are 29% slower. The likely cause is that each now settles while another node appends (X12); that was not timed alone. The rest is within the noise, which is wide.
+
+## With the fixes for errors and waits
+
+The same method, at "Record what came of the leads on the operator's tools". No run had an error or a wrong answer.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `shot`, flat out, tasks a second | 127, 133, 148 | 137, 145, 145 |
+| `shot`, paced, median ms | 68, 70, 62 | 70, 77, 83 |
+| `shot`, paced, p99 ms | 241, 123, 98 | 125, 114, 127 |
+| `append`, a second | 3,035, 3,052, 3,202 | 2,085, 2,089, 2,013 |
+| `stream`, MB/s written | 1,015, 891, 819 | 914, 883, 892 |
+| `stream`, MB/s read | 1,216, 3,248, 3,550 | 2,564, 3,612, 3,698 |
+
+Appends are 32% slower. A paced task's median is 12% longer, though the ranges touch. The end of [lasting absences](lasting-absences.md) could explain that; it was not timed alone. The rest is within the noise.
