@@ -156,6 +156,8 @@ fn disks_of_different_sizes_fill_evenly() {
 /// Kills the three nodes that hold one of the files, such that every Raft group keeps its quorum.
 fn kill_a_trio(cluster: &Cluster, mount: usize) {
     for file in 0..20 {
+        // An earlier try moves trios, and former members may still have the older chunks.
+        cluster.sh(&format!("cp filler mnt/{}/fill/{file}", file % 5));
         let about = cluster.sh(&format!("baton explain --json mnt/{mount}/fill/{file}"));
         let about: Value = serde_json::from_str(&about).unwrap();
         let copies = about["data"][0]["copies"].as_array().unwrap();
