@@ -20,7 +20,6 @@ The second try's source is then the first try's target, so it is taken for that,
 but the kernel may look one name up several times. Both names could be given spare ids, but the source survives the rename, and would lose its path.
 
 **Tests.** `retries::fights_over_names_give_no_stale_handle_while_their_path_is_exchanged` in the `coherence` suite, and a unit test in `cache/retries.rs`.
-The first and the last in `calls/renames.rs` show what is left, and are expected to fail.
 
 **Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.
 
@@ -28,3 +27,7 @@ The first and the last in `calls/renames.rs` show what is left, and are expected
 `a_second_try_takes_its_names_along_to_other_directories` in `dentry/retries.rs` has that case.
 
 **Across a reload** the spellings are now handed over, from level 8, and the successor counts those threads as sent back. Its only test is `a_second_try_is_known_in_another_directory_after_a_reload`, beside the last.
+
+**Directories that trade places are open again.** `renames::a_second_try_goes_ahead_though_its_two_directories_have_traded_places`, in the `calls` suite, gave `ESTALE` once in CI, with no fault
+(`BATON_SEED=18199896976910256621`). It had passed at b8dc7211 and once at c7d690d8, and passed once alone at d0369075 with that seed. The test is unchanged, and is now an expected failure.
+The cause and the rate are unknown, as is whether it is a regression. No fix has been tried. Untested leads: 6f959fc1, b76e3dab, 75367b7d and a7a9e5a5 change second tries, or when a call is sent back.
