@@ -72,6 +72,15 @@ and keeps its copy of the mount beneath. Starting one at that moment gave the sa
 
 The last two are inferred, because the log had been cut before their messages. So `scripts/test` now ends with the message of each failure.
 
+## A test that passed by winning a race
+
+`a_reload_replaces_the_ebpf_programs_even_while_they_are_attached` failed in CI. It waited until the daemon had just two programs on the tracepoints for pages: the witness's.
+But the program that lists tails goes on one of those too, some time after the first read, and stays. So the test passed only if it looked before that.
+An earlier failure had been met with a wait, on the wrong guess that the count was still on its way to two.
+
+A pause of 2 s before the look failed the old test at once, with three programs listed. The test now waits for all three, before and after the reload, and none may be an old one.
+It fails if the successor keeps its predecessor's links.
+
 ## Still open
 
 Disks and memory are shared. Races are still hunted by loops rather than forced, so a test of an open bug may pass, and a seed does not fix the timing on real mounts.

@@ -11,8 +11,10 @@ use crate::{
 
 #[test]
 fn a_reload_replaces_the_ebpf_programs_even_while_they_are_attached() {
+    // The witness's two, and the one that lists tails. That is attached some time after a daemon's first read.
+    const PROGRAMS: usize = 3;
     let farm = Farm::up();
-    farm.run("echo old >mnt/1/cache");
+    farm.run("echo old >mnt/1/cache; echo unread >mnt/1/other");
     let file = open(&farm.mount(0).join("cache"));
     let mapping = Mapping::new(&file, libc::PROT_READ | libc::PROT_WRITE);
     assert_eq!(mapping.get(), b'o');
@@ -27,9 +29,12 @@ fn a_reload_replaces_the_ebpf_programs_even_while_they_are_attached() {
         )
     };
     assert!(attached().len() >= 2, "a page was filled before the programs were attached");
-    let old = within(SOON, || Some(attached()).filter(|old| old.len() == 2));
+    let old = within(SOON, || Some(attached()).filter(|old| old.len() == PROGRAMS));
     farm.run("baton dev reload . 0");
-    within(3 * SOON, || Some(attached()).filter(|new| new.len() == 2 && new.is_disjoint(&old)));
+    assert_eq!(Mapping::new(&open(&farm.mount(0).join("other")), libc::PROT_READ).get(), b'u');
+    within(3 * SOON, || {
+        Some(attached()).filter(|new| new.len() == PROGRAMS && new.is_disjoint(&old))
+    });
 }
 
 #[test]
