@@ -11,6 +11,6 @@ The script first unmounts what a killed run has left. The two commands use `SEEK
 
 **Options.** Leaving such files out would have stopped copying what was copied before. `--max-size` would also leave out large files that have no holes.
 
-**Cost.** The vault needs a shell, `tar` and `find`. Restoring still uses `rsync`, which reads the holes, from the vault's own disk.
+**Cost.** The vault needs a shell, `tar` and `find`. [Restoring](bug-steward-3-the-restore-read-holes.md) had the same fault.
 
 **Tests.** `the_backup_reads_no_vast_hole_and_clears_the_mount_of_a_killed_run` and `vast_holes_are_neither_read_nor_taken_for_equal_to_data`. Both time out without the fix.

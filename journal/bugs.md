@@ -303,6 +303,9 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [shares-3](bug-shares-3-a-cut-link-kept-room-taken.md): a cut link kept closed files' room taken
 - [snapshots-2 and user-5](bug-snapshots-2-a-deleted-snapshot-under-a-new-name.md): a node's `snapshots` directory answered wrongly
 - [snapshots-3, -4 and -5](bug-snapshots-3-quotas-are-judged-by-old-figures.md): quotas were judged by old figures
+- [steward-1](bug-steward-1-the-vault-read-an-old-copys-holes.md): a sparse file that had become small failed every backup
+- [steward-2](bug-steward-2-a-file-too-long-for-the-vault.md): a file that was too long for the vault failed every backup
+- [steward-3](bug-steward-3-the-restore-read-holes.md): restoring the backup read every hole
 - [stores-1, shards-6](bug-stores-1-maintenance-blocked-saves.md): nodes in maintenance were never given a trio
 - [stores-2](bug-stores-2-a-slow-disk-alone-in-its-rack.md): one slow disk that is alone in its rack gives other nodes' writes `EIO`
 - [stores-3](bug-stores-3-rot-on-a-full-disk.md): rot on a full disk is never mended

@@ -44,8 +44,8 @@ fn the_run_after_a_failure_parts_a_link_that_has_become_a_copy() {
 #[test]
 fn the_backup_reads_no_vast_hole_and_clears_the_mount_of_a_killed_run() {
     let studio = Studio::up(5);
-    write_nightly(&studio);
-    studio.sh(r#"export THEN BACKUP LAST
+    write_scripts(&studio);
+    studio.sh(r#"export TREE THEN BACKUP LAST
         mark() { for name in "${AWKWARD[@]}"; do
             echo $1 | dd of="tree/$name.img" bs=1 seek=1T status=none; touch -d @1.5 "tree/$name.img"
         done; }
@@ -57,8 +57,42 @@ fn the_backup_reads_no_vast_hole_and_clears_the_mount_of_a_killed_run() {
         mark six; rm last
         timeout 60 bash nightly; has six vault; has two 'before-backup-*'
         test vault/-rf.img -ef vault/wip/image; getfacl -n vault/wip/image | grep -q 1234
+        find tree/ -mindepth 1 -delete
+        timeout 60 bash restore; has six tree
+        test tree/-rf.img -ef tree/wip/image; getfacl -n tree/wip/image | grep -q 1234
         rm tree/*.img tree/wip/image; bash nightly"#);
     assert_same(&studio.model("vault"), &studio.model("tree"));
+}
+
+#[test]
+fn the_backup_reads_no_hole_of_a_file_that_has_since_become_small() {
+    let studio = Studio::up(5);
+    write_scripts(&studio);
+    studio.sh(r#"export THEN BACKUP LAST
+        echo head > tree/image; truncate -s 8T tree/image; bash nightly
+        echo small > tree/image; timeout 60 bash nightly"#);
+    assert_same(&studio.model("vault"), &studio.model("tree"));
+}
+
+#[test]
+fn a_file_that_is_too_long_for_the_vault_is_archived_and_restored_and_holds_up_no_other() {
+    let studio = Studio::up(5);
+    write_scripts(&studio);
+    // This limit, of 4 GiB, stands for that of the vault's file system.
+    studio.sh(r#"export TREE THEN BACKUP LAST
+        sed -i '2i trap "" XFSZ; ulimit -f 8388608' rsh
+        echo small > tree/vast; bash nightly
+        echo end | dd of=tree/vast bs=1 seek=1T status=none
+        for gone in top latest pipe; do
+            rm tree/$gone; echo $gone | dd of=tree/cache bs=1 seek=200M status=none
+            [ $gone != pipe ] || rm last
+            refused 'The mirror lacks' bash nightly
+            cmp tree/cache vault/cache; test -z "$(find vault -maxdepth 1 -name $gone)"; test -s last
+        done
+        find tree/ -mindepth 1 -delete; bash restore
+        test $(tail -c 4 tree/vast) = end; cmp tree/cache vault/cache
+        rm tree/vast; bash nightly
+        find tree/ -mindepth 1 -delete; bash restore; test ! -e tree/vast"#);
 }
 
 /// Makes a path of over 4,096 bytes, after one good night.
@@ -69,7 +103,7 @@ const GO_DEEP: &str = r#"export THEN BACKUP LAST
 #[test]
 fn a_path_that_is_too_long_is_archived_and_reported_and_holds_up_no_other() {
     let studio = Studio::up(5);
-    write_nightly(&studio);
+    write_scripts(&studio);
     studio.sh(&format!(
         r#"{GO_DEEP}
         for gone in top latest pipe; do
@@ -87,11 +121,12 @@ fn a_path_that_is_too_long_is_archived_and_reported_and_holds_up_no_other() {
 #[test]
 fn a_path_that_is_too_long_is_mirrored() {
     let studio = Studio::up(5);
-    write_nightly(&studio);
+    write_scripts(&studio);
     studio.sh(&format!("{GO_DEEP}; bash nightly; find vault/a -name frame | grep -q ."));
 }
 
-fn write_nightly(studio: &Studio) {
+fn write_scripts(studio: &Studio) {
     let script = recipe("Backing up", "NEW=backup-$(date +%s%N)");
     std::fs::write(studio.dir().join("nightly"), script).unwrap();
+    std::fs::write(studio.dir().join("restore"), recipe("Restoring the backup", "")).unwrap();
 }
