@@ -83,6 +83,18 @@ impl Studio {
     }
 }
 
+/// An open bug: these steps copy with rsync alone.
+#[test]
+fn restoring_a_ruined_file_reads_none_of_its_holes() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir start; head -c 70000 /dev/urandom > start/image
+        cp start/image tree/; truncate -s 8T tree/image");
+    studio.back_up();
+    studio.ruin("start");
+    fs::write(studio.dir().join("restore"), recipe(RESTORING, "")).unwrap();
+    studio.sh("export TREE BACKUP; timeout 20 bash restore; cmp -n 70000 start/image tree/image");
+}
+
 #[test]
 fn restoring_ruined_files_brings_back_all_their_names_and_touches_nothing_else() {
     let studio = Studio::up(5);
