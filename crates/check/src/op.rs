@@ -48,6 +48,7 @@ pub enum Op {
     Seal {
         file: File,
         version: Version,
+        syncs: bool,
     },
     Stat(File),
     Read(File),
@@ -71,6 +72,7 @@ pub enum Op {
     Append {
         log: Log,
         record: Version,
+        syncs: bool,
     },
     /// Reads from record number `from` to the end.
     ReadLog {

@@ -6,6 +6,7 @@ mod appends;
 mod attributes;
 mod availability;
 mod crowds;
+mod debts;
 mod durability;
 mod fencing;
 mod freshness;

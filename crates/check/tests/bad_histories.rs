@@ -168,7 +168,7 @@ fn rewrite(
 ) -> [Call; 2] {
     [
         call(node, at, at + 1, Op::Write { file, version, size }, DONE),
-        call(node, at + 2, at + 3, Op::Seal { file, version }, sealed),
+        call(node, at + 2, at + 3, Op::Seal { file, version, syncs: false }, sealed),
     ]
 }
 
@@ -219,8 +219,9 @@ fn a_stalled_holder_is_told() {
 
 #[test]
 fn records_are_appended_exactly_once() {
-    let append =
-        |at, record, outcome| call(0, at, at + 1, Op::Append { log: Log::Quiet, record }, outcome);
+    let append = |at, record, outcome| {
+        call(0, at, at + 1, Op::Append { log: Log::Quiet, record, syncs: false }, outcome)
+    };
     let appends = [append(1, 1, DONE), append(3, 2, Err(EIO)), append(5, 3, DONE)];
     let records = |records: &[Version]| {
         Ok(Answer::Records(records.iter().map(|&record| Some(record)).collect()))
@@ -360,4 +361,90 @@ fn a_victim_that_is_letting_go_may_refuse_a_call_and_no_more() {
     assert!(!allows(1, 25, 26, Err(EIO)));
     assert!(!allows(0, 31, 32, Err(EIO)));
     assert!(!allows(0, 25, 60, Err(EIO)));
+}
+
+mod debts {
+    use super::*;
+
+    const LOST: Outcome = Err(libc::ENOTCONN);
+
+    fn append(at: u64, syncs: bool, outcome: Outcome) -> Call {
+        call(0, at, at + 1, Op::Append { log: Log::Quiet, record: at, syncs }, outcome)
+    }
+
+    fn allows(calls: &[Call]) -> bool {
+        keeps_under(&[episode(Fault::Kill, &[0], 10, 20)], "healthy", &[calls])
+    }
+
+    #[test]
+    fn the_first_sync_may_fail_however_late_it_comes() {
+        let lost = || append(10, false, LOST);
+        assert!(allows(&[lost(), append(25, true, Err(EIO)), append(27, true, DONE)]));
+        assert!(allows(&[lost(), append(25, false, DONE), append(500, true, Err(EIO))]));
+        assert!(allows(&[lost(), append(25, true, DONE), append(25, true, Err(EIO))]), "a race");
+        let through_old_descriptor = Call { since: 0, ..append(22, true, Err(EIO)) };
+        assert!(allows(&[lost(), through_old_descriptor, append(25, true, Err(EIO))]));
+    }
+
+    #[test]
+    fn no_other_call_may_fail() {
+        let lost = || append(10, false, LOST);
+        assert!(!allows(&[lost(), append(25, false, Err(EIO))]), "a close");
+        assert!(!allows(&[lost(), append(25, true, Err(libc::EFAULT))]));
+        assert!(!allows(&[lost(), Call { end: 60 * SECOND, ..append(25, true, Err(EIO)) }]));
+        assert!(!allows(&[lost(), append(25, true, DONE), append(27, true, Err(EIO))]));
+        for second in [25, 27] {
+            assert!(!allows(&[lost(), append(25, true, Err(EIO)), append(second, true, Err(EIO))]));
+        }
+        assert!(!allows(&[append(3, true, Err(EIO)), lost()]), "before the fault");
+    }
+
+    #[test]
+    fn writes_to_that_file_must_have_been_in_doubt_on_that_node() {
+        let after = |write| allows(&[write, append(25, true, Err(EIO))]);
+        assert!(after(append(8, false, DONE)) && after(append(15, false, Err(EIO))));
+        assert!(!after(append(5, false, DONE)) && !after(append(22, false, DONE)));
+        assert!(!after(Call { node: 1, ..append(10, false, DONE) }));
+        let op = Op::Append { log: Log::Contended, record: 1, syncs: false };
+        assert!(!after(Call { op, ..append(10, false, LOST) }));
+
+        let calls = [append(10, false, DONE), append(25, true, Err(EIO))];
+        let under =
+            |fault, node| keeps_under(&[episode(fault, &[node], 10, 20)], "healthy", &[&calls]);
+        assert!(under(Fault::Pause, 0) && under(Fault::Crash, 0) && !under(Fault::Kill, 1));
+        assert!(!under(Fault::Reload, 0) && !under(Fault::Blink, 0) && !under(Fault::Cancel, 0));
+    }
+
+    #[test]
+    fn one_error_pays_for_all_earlier_faults_and_no_later_one() {
+        let kills = [episode(Fault::Kill, &[0], 10, 20), episode(Fault::Kill, &[0], 40, 50)];
+        let fail_at = |times: &[u64]| {
+            let syncs: Vec<_> = times.iter().map(|&at| append(at, true, Err(EIO))).collect();
+            let lost = [append(10, false, LOST), append(40, false, LOST)];
+            keeps_under(&kills, "healthy", &[&lost, &syncs])
+        };
+        assert!(fail_at(&[25, 55]) && fail_at(&[55]) && !fail_at(&[55, 57]));
+    }
+
+    #[test]
+    fn rewritten_and_mapped_files_are_owed_it_too() {
+        let write = |style, at, outcome| {
+            let op = Op::Write { file: File::Own(0, style), version: at, size: 8 };
+            call(0, at, at + 1, op, outcome)
+        };
+        let seal = |at, syncs, outcome| {
+            let op = Op::Seal { file: File::Own(0, Style::Synced), version: at, syncs };
+            call(0, at, at + 1, op, outcome)
+        };
+        let unsaved = || write(Style::Synced, 9, DONE);
+        assert!(allows(&[unsaved(), seal(25, false, DONE), seal(27, true, Err(EIO))]));
+        assert!(!allows(&[unsaved(), seal(25, true, DONE), seal(27, true, Err(EIO))]));
+        assert!(!allows(&[unsaved(), seal(25, false, Err(EIO))]));
+        assert!(!allows(&[unsaved(), write(Style::Synced, 25, Err(EIO))]));
+
+        let store = |at, outcome| write(Style::Mapped, at, outcome);
+        assert!(allows(&[store(2, DONE), store(25, Err(EIO))]));
+        assert!(!allows(&[store(2, DONE), store(25, DONE), store(27, Err(EIO))]));
+        assert!(!allows(&[store(25, Err(EIO))]));
+    }
 }

@@ -17,6 +17,8 @@ const SHARED_SIZE: u64 = 70_000;
 /// The first is contended. The second passes from node to node with its write token.
 const SHARED: [File; 2] = [File::Shared(0), File::Shared(1)];
 const STRIPE: u64 = 1496;
+/// The one way to [`sync`] that calls no `fsync`.
+const CLOSE_A_DUPLICATE: u8 = 2;
 const WATCHERS: usize = 12;
 /// Long enough that most watchers of a paused node have their answer cached when it stops.
 const STINT: Time = 12 * SECOND;
@@ -75,7 +77,8 @@ fn rewrite(site: &mut Site, file: File, least_rest_ms: f64, most_rest_ms: f64) -
                 site.rest(least_rest_ms / 4.0, most_rest_ms / 4.0);
             }
             let way = site.rng.u8(..4);
-            kept = site.act(Op::Seal { file, version }, || match file.style() {
+            let syncs = file.style() == Style::Synced && way != CLOSE_A_DUPLICATE;
+            kept = site.act(Op::Seal { file, version, syncs }, || match file.style() {
                 Style::Synced => sync(site, file, &opened, way).map(|()| Some(opened)),
                 _ => close(opened).map(|()| None),
             })?;
@@ -90,7 +93,7 @@ fn sync(site: &Site, file: File, opened: &fs::File, way: u8) -> io::Result<()> {
     match way {
         0 => opened.sync_all(),
         1 => opened.sync_data(),
-        2 => close(opened.try_clone()?),
+        CLOSE_A_DUPLICATE => close(opened.try_clone()?),
         _ => open(site, file)?.sync_all(),
     }
 }

@@ -54,7 +54,7 @@ pub fn hold(site: &mut Site) -> Step {
     }
     for Held { file, opened, version } in hoard {
         // Whether these should fail is for the checker to say.
-        site.act(Op::Seal { file, version }, || close(opened)).ok();
+        site.act(Op::Seal { file, version, syncs: false }, || close(opened)).ok();
     }
     Ok(())
 }
@@ -73,7 +73,7 @@ pub fn raid(site: &mut Site) -> Step {
         let opened = site.act(Op::Write { file, version, size: SIZE }, || {
             overwrite(site, None, file, version, SIZE)
         })?;
-        site.act(Op::Seal { file, version }, || close(opened))
+        site.act(Op::Seal { file, version, syncs: false }, || close(opened))
     };
     in_parallel(own_part(site), rewrite).map(drop)
 }

@@ -48,7 +48,7 @@ fn append(site: &mut Site, log: Log, least_rest_ms: f64, most_rest_ms: f64) -> S
 fn append_one(site: &Site, log: Log, kept: Option<File>, keep: bool) -> Step<Option<File>> {
     let record = fresh_version();
     let bytes = encode(record, log.record_len());
-    site.act(Op::Append { log, record }, || {
+    site.act(Op::Append { log, record, syncs: keep }, || {
         let mut file =
             kept.map_or_else(|| site.open_file(&path(log), OFlags::WRONLY | OFlags::APPEND), Ok)?;
         file.write_all(&bytes)?;
@@ -70,7 +70,7 @@ fn append_under_lock(site: &mut Site) -> Step {
     let file = site.act(Op::Open(Holder::Anyone), || site.open_file(&path(log), OFlags::RDWR))?;
     while site.now() < until && !site.stopping() {
         let (record, seek) = (fresh_version(), site.rng.bool());
-        site.act(Op::Append { log, record }, || {
+        site.act(Op::Append { log, record, syncs: false }, || {
             fcntl_lock(&file, FlockOperation::LockExclusive)?;
             let end = match seek {
                 true => rustix::fs::seek(&file, rustix::fs::SeekFrom::End(0))?,

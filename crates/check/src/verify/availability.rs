@@ -9,6 +9,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::Finding;
+use super::debts::Debts;
 use crate::clock::{SECOND, Time};
 use crate::episode::{Episode, Fault, TOLERATED};
 use crate::history::{Call, History};
@@ -30,22 +31,9 @@ fn failed(call: &Call) -> bool {
     }
 }
 
-/// A node that lost writes to a log owes its next `fsync` of it one error, and only some appends sync.
-fn is_owed(history: &History, episode: &Episode, call: &Call) -> bool {
-    let Op::Append { log, .. } = call.op else { return false };
-    let was_refused_before = |other: &Call| {
-        matches!(other.op, Op::Append { log: its, .. } if its == log)
-            && other.node == call.node
-            && other.errno().is_some()
-            && (episode.until..call.end).contains(&other.end)
-    };
-    episode.may_expire(call.node)
-        && (episode.until..episode.until + LIMIT).contains(&call.start)
-        && !history.calls.iter().any(was_refused_before)
-}
-
 pub fn check(history: &History) -> Finding {
     let mut finding = Finding::new(PROMISE);
+    let mut debts = Debts::of(history);
     for call in &history.calls {
         // A fault excuses no call that was already late when it began.
         let until = call.end.min(call.start + LIMIT);
@@ -61,8 +49,10 @@ pub fn check(history: &History) -> Finding {
         };
         let is_refusal = matches!(call.errno(), Some(libc::EIO | libc::EFAULT))
             && call.end - call.start <= LIMIT;
-        let may_refuse = |episode| was_letting_go(episode) || is_owed(history, episode, call);
-        if excused(since) || is_refusal && history.episodes.iter().any(may_refuse) {
+        if excused(since)
+            || is_refusal
+                && (history.episodes.iter().any(was_letting_go) || debts.are_paid_by(call))
+        {
             continue;
         }
         finding.checked += 1;
