@@ -28,4 +28,16 @@ It had [four gaps](bug-trail-1-a-stop-dropped-stores.md).
 ## The checker did not know of the debt
 
 `two_disks_that_have_lost_writes_heal_and_cost_no_answer` failed once for one `EIO` in 102,702 calls. Five seconds after its restart, a killed node first synced a log to which it had lost writes, and rightly reported them.
-The checker now excuses one such error for each log and victim. It does not check that writes were really lost.
+A second reviewer (a model) read that trial's history. An append was under way at the kill and ended with `ENOTCONN`, and the new daemon logged two files with unsaved writes.
+For five seconds both appenders only closed the log. The first that synced it got the error, and no later one did. So it was owed.
+
+The first excuse was for one failed append to each log within 30 s of a victim's return. It was wrong both ways:
+
+| It let pass | It could still fail a right trial |
+|---|---|
+| an append that never synced | The quiet log is often not synced for over 30 s. |
+| an error after a sync had succeeded | Any earlier error used the excuse up, though only `fsync` pays. |
+| a log that the node had not written near the fault | A rewritten file whose first saves only closed a duplicate, or a mapped one, is owed the error too. |
+
+Histories now say which calls sync, and `check/src/verify/debts.rs` has the manual's rule. `debts::` in `bad_histories.rs` has both sides of each condition.
+A checker outside cannot know what the daemon had saved, so "in doubt" is the manual's bound for a crash: written in the last 2 s.
