@@ -28,6 +28,16 @@ but the kernel may look one name up several times. Both names could be given spa
 
 **Across a reload** the spellings are now handed over, from level 8, and the successor counts those threads as sent back. Its only test is `a_second_try_is_known_in_another_directory_after_a_reload`, beside the last.
 
-**Directories that trade places are open again.** `renames::a_second_try_goes_ahead_though_its_two_directories_have_traded_places`, in the `calls` suite, gave `ESTALE` once in CI, with no fault
-(`BATON_SEED=18199896976910256621`). It had passed at b8dc7211 and once at c7d690d8, and passed once alone at d0369075 with that seed. The test is unchanged, and is now an expected failure.
-The cause and the rate are unknown, as is whether it is a regression. No fix has been tried. Untested leads: 6f959fc1, b76e3dab, 75367b7d and a7a9e5a5 change second tries, or when a call is sent back.
+## Both paths lead to one directory
+
+**How it showed.** `renames::a_second_try_goes_ahead_though_its_two_directories_have_traded_places`, in the `calls` suite, gave `ESTALE` once in CI, with no fault.
+It passed 16 runs more. The same work on three clusters that shared four cores gave it in 2 renames of 707, and a trace showed the same steps in both.
+
+**Cause.** The exchange came between the second try's two walks, so `a/d` and `b/d` were one name. The kernel looked it up twice, and another node replaced the directory in between.
+Both lookups were taken for the source, so the second directory got no spare id, and the rename was refused again. We had suspected four later changes to second tries, but the gap was in the rule of order above.
+
+**Fix.** A name takes two lookups at most: one to confirm it, and one to find it anew. So a rename's third lookup of its source is for its target. The kernel finds a second directory no sooner than that.
+
+Also, by reading: a claim ended after three looks that did not find its thread in a rename, and a look that had only timed out counted. It no longer does. That has no test.
+
+**Tests.** `a_second_try_whose_paths_lead_to_one_directory_kills_nothing` in `dentry/retries.rs`. The test above passed 42 runs of 42, six at a time on four cores. The three clusters gave no `ESTALE` in 1,126 renames.

@@ -22,8 +22,10 @@ use crate::{Caches, node_id::nodes::hash};
 
 /// Longer than any request may keep a thread between its two tries.
 const MEMORY: Duration = Duration::from_secs(60);
-/// A name takes up to two lookups, and a rename may have the same one twice.
-const STAND_INS_MAX: u8 = 4;
+/// One confirms a name that the kernel has, and if that fails another finds it anew.
+const LOOKUPS_PER_NAME: u8 = 2;
+/// A rename may have the same name twice.
+const STAND_INS_MAX: u8 = 2 * LOOKUPS_PER_NAME;
 /// The hash of no name.
 const NOWHERE: u64 = 0;
 
@@ -42,6 +44,9 @@ pub struct Retry {
     /// The hashes of those names without their directories.
     #[serde(with = "Since::<8>")]
     spellings: Vec<u64>,
+    /// How often the thread has looked up its first name.
+    #[serde(with = "Since::<8>")]
+    source_lookups: u8,
     /// The call seems to have ended in the kernel.
     #[serde(skip)]
     seems_over: bool,
@@ -79,7 +84,7 @@ impl Retries {
     pub(crate) fn hand_over(&self, level: Level) -> Self {
         let mut copy = self.clone();
         if level < Level(8) {
-            copy.0.values_mut().for_each(|retry| retry.spellings.clear());
+            copy.0.values_mut().for_each(|it| (it.spellings, it.source_lookups) = (vec![], 0));
         }
         copy
     }
@@ -96,10 +101,14 @@ impl Retries {
     }
 
     /// Which of its names the thread is yet to look up again, if this may be that one in another directory.
-    /// A rename looks up its source first, even if that is now where the target was.
+    /// A rename looks up its source first, even if that is now where the target was. Once it is done with
+    /// that, the same name again is its target: both paths now lead to one directory.
     fn elsewhere(&self, thread: u32, place: (Node, &Name)) -> Option<usize> {
         let retry = self.0.get(&thread)?;
-        let names = retry.names.iter().take_while(|(name, _)| *name != hash(place));
+        let has_source = retry.source_lookups >= LOOKUPS_PER_NAME && !retry.seems_over;
+        let is_source = |name| has_source && retry.names[0].0 == name;
+        let names =
+            retry.names.iter().take_while(|(name, _)| *name != hash(place) || is_source(*name));
         names
             .zip(&retry.spellings)
             .position(|((_, seen), spelling)| !seen && *spelling == place.1.cookie())
@@ -142,6 +151,8 @@ impl Retries {
     pub fn looked_up(&mut self, thread: u32, place: (Node, &Name), is_dir: bool) -> bool {
         let Some(retry) = self.0.get_mut(&thread) else { return false };
         let place = hash(place);
+        let is_source = retry.names.first().is_some_and(|(name, _)| *name == place);
+        retry.source_lookups = retry.source_lookups.saturating_add(is_source.into());
         // The target of a source that has taken its place is yet to be found.
         retry
             .names
@@ -255,6 +266,22 @@ mod tests {
             assert!(retries.withholds(from) && retries.withholds(to));
             let retry = retries.take(1);
             assert!(retry.has_no_lifetime(from) && retry.kills_nothing_at(to));
+        }
+    }
+
+    #[test]
+    fn a_second_try_whose_paths_lead_to_one_directory_kills_nothing() {
+        let name = Name::new(b"d").unwrap();
+        for place in [1, 2, 3].map(|it| (Node(it), &name)) {
+            let mut retries = Retries::default();
+            retries.expect(1, &[(Node(1), &name), (Node(2), &name)], true, Time(0));
+            let stand_ins = [place; 4].map(|place| {
+                retries.relocate(1, place);
+                retries.looked_up(1, place, true)
+            });
+            assert_eq!(stand_ins, [false, false, true, true]);
+            let retry = retries.take(1);
+            assert!(retry.is_for(&[place, place]) && retry.kills_nothing_at(place));
         }
     }
 

@@ -188,8 +188,12 @@ impl Filesystem {
             let (end, mut misses) = (host.now() + CLAIM_LIMIT, 0);
             while turns.has_claim(thread, rank) && misses < 3 && host.now() < end {
                 host.sleep(WATCH_EVERY).await;
-                let seen = look::at(&host, thread, stack::is_renaming).await;
-                misses = if seen == Ok(true) { 0 } else { misses + 1 };
+                match look::at(&host, thread, |it| Ok(stack::is_renaming(it) == Ok(true))).await {
+                    Ok(true) => misses = 0,
+                    // The look itself is late, which says nothing of the thread.
+                    Err(look::Unseen::CannotTell) => {}
+                    Ok(false) | Err(_) => misses += 1,
+                }
             }
             if turns.has_claim(thread, rank) {
                 turns.end(thread);
