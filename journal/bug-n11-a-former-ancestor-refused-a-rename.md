@@ -30,3 +30,6 @@ A move into a covered directory [is now followed](bug-k8-dot-dot-is-the-old-pare
 
 **After the 5 s,** a rename's lookup of a former ancestor now gets a spare id. The kernel then sees no loop, and the shard decides. The ancestor's own id has no name until the held move has been followed, so `getcwd` fails below it meanwhile.
 To wait on would hang the rename for as long as a stranger keeps a lock.
+
+**A chrooted caller** was still refused once the ancestor's move had been given up, because another program had opened the new name while a lock held the move. The old id is not moved for such a caller, whose `..` might then pass its root.
+That refusal was taken for success. Now its rename gets the spare id too, for as long as the kernel keeps the old one. `a_chrooted_rename_is_not_refused_*` gave `EINVAL` before.

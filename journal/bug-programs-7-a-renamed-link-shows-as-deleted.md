@@ -16,7 +16,9 @@ Its tester (a model) found that a name which had since been renamed still counte
 
 **Cost.** Such a rename may ask the shard about the other name. A thread passes the directory's lock once for each such rename, and once when such names expire.
 
-**What is left,** by reading. The spare id, and so the symptom, remains for 4 s after a reload, for a caller that `/proc` hides, when the shard grants no token for the names,
+**After a reload** every open file had the symptom for 4 s, in 3 runs of 3, since the new daemon knew none of the kernel's names. From level 8 the handover has the name of each open file that has only one.
+
+**What is left.** The spare id, and so the symptom, remains for 4 s after a reload if the kernel may have the file under several names, for a caller that `/proc` hides, when the shard grants no token for the names,
 and while the file is open for writing here without the write token ([W8](bug-w8-waiting-for-a-dead-nodes-file.md)).
 
 **Tests.** `calls`: `renames::an_open_file_*`. The `aliases` tests of `coherence` guard what the spare id was for.

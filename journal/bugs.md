@@ -90,7 +90,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [N8](bug-n8-dot-dot-after-a-race-with-a-file.md): `..` led to a directory that never was the parent
 - [N9](bug-n9-a-live-directory-went-dead.md): a live directory listed as empty for whoever had it open
 - [N10](bug-n10-open-with-create-gave-estale.md): `open` with `O_CREAT` gave `ESTALE` while the name came and went (partly open)
-- [N11](bug-n11-a-former-ancestor-refused-a-rename.md): a rename gave `EINVAL` or `ENOTEMPTY` because of a former ancestor (partly open)
+- [N11](bug-n11-a-former-ancestor-refused-a-rename.md): a rename gave `EINVAL` or `ENOTEMPTY` because of a former ancestor
 - [N12](bug-n12-a-second-try-in-another-directory.md): a rename's second try gave `ESTALE` when its path led to another directory (partly open)
 
 **The write buffer and reads**

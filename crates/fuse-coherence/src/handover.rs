@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use baton_host::{Map, Set};
-use baton_wire::Ino;
+use baton_wire::{Ino, Level};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,9 @@ pub struct Handover {
     callers: Set<u32>,
     #[serde(with = "baton_wire::Since::<8>")]
     sure_until: u64,
+    /// The open files that the kernel has under one name, and its hash. Their renames need no spare id.
+    #[serde(with = "baton_wire::Since::<8>")]
+    only_names: Vec<(Ino, u64)>,
 }
 
 impl Handover {
@@ -64,8 +67,8 @@ impl Handover {
             }
         }
         let (victims, retries) = (Victims::after_crash(entries), Retries::after_crash(last_tries));
-        let twins = Twins::default();
-        Self { door, inodes, nodes, twins, victims, retries, callers, sure_until: 0 }
+        let (twins, only_names) = Default::default();
+        Self { door, inodes, nodes, twins, victims, retries, callers, sure_until: 0, only_names }
     }
 }
 
@@ -101,19 +104,20 @@ impl Caches {
     }
 
     pub fn hand_over(&self) -> Handover {
+        let (inodes, has_level_8) = (self.inodes.borrow(), self.host.level().get() >= Level(8));
+        let open = inodes.iter().filter(|(_, it)| has_level_8 && it.handles > 0);
         Handover {
             door: self.door.number(),
-            inodes: self.inodes.borrow().clone(),
+            inodes: inodes.clone(),
             nodes: self.nodes.borrow().clone(),
             twins: self.twins.borrow().clone(),
             victims: self.victims.borrow().clone(),
             retries: self.retries.borrow().hand_over(self.host.level().get()),
             callers: self.callers.borrow().clone(),
-            sure_until: if self.host.level().get() >= baton_wire::Level(8) {
-                self.sure_until().0
-            } else {
-                0
-            },
+            sure_until: if has_level_8 { self.sure_until().0 } else { 0 },
+            only_names: open
+                .filter_map(|(ino, it)| Some((*ino, it.aliases.only_name()?)))
+                .collect(),
         }
     }
 
@@ -127,6 +131,7 @@ impl Caches {
             mut retries,
             callers,
             sure_until,
+            only_names,
         } = from;
         self.doubts.get_mut().inherited_until = baton_host::Time(sure_until);
         self.doubts.get_mut().may_measure = self.watch.get_mut().inherited_clear_gate();
@@ -135,8 +140,10 @@ impl Caches {
         self.door.rename(door);
         self.rename_ids = RenameIds::after_handover(self.host.now()).into();
         nodes.take_over(self.host.now());
+        let only_names = Map::from_iter(only_names);
         for (ino, inode) in &mut inodes {
-            inode.aliases = Aliases::unknown();
+            inode.aliases =
+                only_names.get(ino).copied().map_or_else(Aliases::unknown, Aliases::inherited);
             inode.was_written_back = inode.has_closed_storer && inode.is_paged;
             inode.has_unclaimed_pages = inode.spares_pages() && !self.client.has_claimed(*ino);
         }

@@ -1,7 +1,8 @@
 //! A walk does not say that it is a rename's. These are the cases in which the daemon cannot act on that.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     os::unix::fs::symlink,
     path::Path,
     thread,
@@ -69,6 +70,28 @@ fn a_rename_is_not_refused_for_a_former_ancestor_while_the_new_parent_is_locked(
         (path_of(&shot) == here.join("final/seq/shot")).then_some(())
     });
     assert!(here.join("final/seq/shot/wip").is_dir() && !here.join("wip").exists());
+}
+
+/// The move is held until somebody opens the new name. The kernel then keeps the old id where it was.
+#[test]
+fn a_chrooted_rename_is_not_refused_for_a_former_ancestor_whose_move_was_given_up() {
+    let cluster = Cluster::up();
+    let [here, there] = [1, 2].map(|node| cluster.mount(node));
+    cluster.sh("mkdir -p mnt/1/wip/seq/shot mnt/1/final");
+    let shot = fs::File::open(here.join("wip/seq/shot")).unwrap();
+    let jam = Listing::of(&here.join("wip"));
+    fs::rename(there.join("wip/seq"), there.join("final/seq")).unwrap();
+    let _newcomer = fs::File::open(here.join("final/seq")).unwrap();
+    drop(jam);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            // SAFETY: it only gives this thread a root of its own.
+            assert_eq!(unsafe { libc::unshare(libc::CLONE_FS) }, 0);
+            std::os::unix::fs::chroot(&here).unwrap();
+            rustix::fs::renameat(CWD, "/wip", &shot, "wip").unwrap();
+        });
+    });
+    assert!(there.join("final/seq/shot/wip").is_dir() && !there.join("wip").exists());
 }
 
 #[test]
@@ -150,4 +173,36 @@ fn an_open_file_keeps_its_path_through_a_rename_that_follows_one_by_another_node
     thread::sleep(Duration::from_secs(2));
     fs::rename(here.join("ready"), here.join("taken")).unwrap();
     assert_eq!(path_of(&job), here.join("taken"));
+}
+
+#[test]
+fn an_open_file_keeps_its_path_through_a_rename_just_after_a_reload() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    fs::write(there.join("old"), "").unwrap();
+    let file = fs::File::open(here.join("old")).unwrap();
+    cluster.dev("reload", &["0"]);
+    fs::rename(here.join("old"), here.join("new")).unwrap();
+    assert_eq!(path_of(&file), here.join("new"));
+}
+
+/// An open bug.
+#[test]
+fn a_log_keeps_its_path_through_a_rename_while_another_node_appends_to_it() {
+    let cluster = Cluster::up();
+    let at = |node, round: usize| cluster.mount(node).join(round.to_string());
+    let open = |node| fs::File::options().append(true).create(true).open(at(node, 0)).unwrap();
+    let [log, mut twin] = [0, 1].map(open);
+    thread::scope(|scope| {
+        let rotations = scope.spawn(|| {
+            for round in 1..30 {
+                thread::sleep(Duration::from_millis(100));
+                fs::rename(at(0, round - 1), at(0, round)).unwrap();
+                assert_eq!(path_of(&log), at(0, round));
+            }
+        });
+        while !rotations.is_finished() {
+            twin.write_all(b"frame done\n").unwrap();
+        }
+    });
 }

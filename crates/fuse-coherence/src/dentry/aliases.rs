@@ -67,6 +67,18 @@ impl Aliases {
         Self { has_more: true, ..Self::default() }
     }
 
+    /// For one that it had under this name alone.
+    pub fn inherited(name: u64) -> Self {
+        Self { known: [Some(NonZeroU64::MIN | name), None], ..Self::default() }
+    }
+
+    pub fn only_name(&self) -> Option<u64> {
+        match self.known {
+            [Some(name), None] | [None, Some(name)] if !self.has_more => Some(name.get()),
+            _ => None,
+        }
+    }
+
     pub fn add(&mut self, place: (Node, &Name)) {
         let name = Some(hash(place));
         if !self.known.contains(&name) {

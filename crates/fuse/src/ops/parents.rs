@@ -72,7 +72,7 @@ impl Filesystem {
     /// The kernel refuses by itself to move a directory below itself, or over one of its ancestors. It goes
     /// by its own tree, also above the directory where the walk began. So a rename has that put right.
     ///
-    /// If that takes long, the rename goes on, and is given spare ids for the ancestors that may be false.
+    /// If that takes long or fails, the rename goes on, and is given spare ids for the ancestors that may be false.
     pub(super) async fn follow_ancestors(&self, request: &Request) {
         let stack = Stack::of_caller(self.host(), request.pid).await;
         if !stack.is_some_and(|it| it.is_in_rename() && it.walks_without_locks()) {
@@ -85,8 +85,14 @@ impl Filesystem {
             }
             Result::Ok(())
         };
-        if self.host().timeout(MOVE_LIMIT, follow).await.is_err() {
+        let outcome = self.host().timeout(MOVE_LIMIT, follow).await;
+        if outcome.is_err() {
             tracing::warn!(ino = %request.ino, "a rename goes on before an ancestor's move is followed");
+        }
+        // For a chrooted caller no retired id is moved.
+        if outcome.is_err()
+            || outcome.is_ok_and(|it| it == Err(Errno::STALE)) && caller::is_chrooted(request.pid)
+        {
             self.strays.borrow_mut().insert(request.node);
             self.expire_ancestors(request.node);
         }
@@ -106,7 +112,11 @@ impl Filesystem {
         {
             return Ok(false);
         }
-        let steps = self.steps_to(self.caches.ino_of(dir)).await?;
+        let steps = match self.steps_to(self.caches.ino_of(dir)).await {
+            // It has been removed, which is no reason to refuse a rename above it.
+            Err(Errno::STALE) => None,
+            steps => steps?,
+        };
         Ok(steps.is_some_and(|steps| steps.iter().all(|(it, _)| it.ino != found)))
     }
 
@@ -121,8 +131,10 @@ impl Filesystem {
     }
 
     pub(super) fn forget_followed_strays(&self) {
-        let is_followed = |dir| self.caches.following(self.caches.ino_of(dir)).is_some();
-        self.strays.borrow_mut().retain(|dir| self.ancestors(*dir).any(is_followed));
+        let may_be_astray = |dir| {
+            self.caches.is_spare(dir) || self.caches.following(self.caches.ino_of(dir)).is_some()
+        };
+        self.strays.borrow_mut().retain(|dir| self.ancestors(*dir).any(may_be_astray));
     }
 
     /// True if nothing is left to do. Each attempt starts from the caller's directory: the kernel
