@@ -16,7 +16,17 @@
 
 **Test.** `guards`: `import::an_import_outlasts_another_that_takes_its_draft_for_a_leftover` failed before.
 
-## What is left
+## Hard links
 
-By reading, and not seen: each import may make its own copy of a file with several names. One then reports that its copy was replaced, or the names end up on different copies.
-The draft of a symbolic link or special file can also go before it is finished, which is reported. Another run mends all of these.
+**How it showed.** Two imports of 30 directories with links between them ran at once, from two nodes, eight times. In two rounds both failed and left the links apart, and four left drafts behind.
+
+**Causes.** Each import makes its own copy of a file with several names. A rename of one link over another to the same file leaves both, and so left the draft. By reading, the draft of a symbolic link or special file could also go before it was finished.
+
+**Fix.** After its walk, an import looks at every such name again. If they are apart it links them all to the copy of the least name, and looks again, so two imports choose alike and the last one to change anything sees the result.
+A draft that has gone is made again at whatever step, and a link's draft is always removed. All of 20 rounds then passed.
+
+Walking the whole tree again was the other choice, but two walks may choose different copies each time.
+
+**Cost.** One more lookup of each name of a file that has several.
+
+**Test.** `import::an_import_joins_the_hard_links_that_another_has_parted` failed before.

@@ -29,4 +29,4 @@ The rule is that the product must meet the stronger page, unless a real attempt 
 
 - The stat beside renames now runs in both forms, staggered and in step. Both pass.
 - `scripts/test-upgrade` once said that a release had changed disks that it refused. It now waits until no process has them open, and names the files. The cause is still a guess: a stand-in that had yet to exit.
-- Its `import` trial failed once [a copy's atime held a hash](bug-connectors-5-import-kept-another-file.md). It now compares large files' atimes to the second. A reviewer rightly called that weaker, so the loss is a known issue.
+- Its `import` trial failed once [a copy's atime held a hash](bug-connectors-5-import-kept-another-file.md). For a while it compared large files' atimes to the second. A reviewer rightly called that weaker, so the hash has moved and the comparison is exact again.

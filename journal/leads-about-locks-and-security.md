@@ -27,6 +27,6 @@ Each that was run had one run, on five nodes of a development build under Linux 
 | Open directories of a snapshot take memory without limit | [Fixed](bug-what-a-user-can-cost-a-node.md) |
 | A user's `du` and `explain` call anything over 64 levels deep missing | Both worked at 80 levels |
 | `explain` takes a snapshot's mount for the tree | By reading, it now refuses that mount |
-| Two imports into one directory delete each other's drafts | They did, and both exited with 1. [Mostly fixed](bug-imports-removed-each-others-drafts.md) |
+| Two imports into one directory delete each other's drafts | They did, and both exited with 1. [Fixed](bug-imports-removed-each-others-drafts.md) |
 | An interrupted import leaves a directory shut | It does: the mode was 705 and the owner root, until the next run. That errs on the safe side |
 | `join` deletes a transient node's keys before the inviter answers | By reading it does, but only of one that has stopped, which could not start again anyway |

@@ -99,9 +99,14 @@ pub fn push_dirent(listing: &mut Vec<u8>, name: &[u8], ino: u64, kind: Kind, nex
     listing.resize(listing.len().next_multiple_of(8), 0);
 }
 
+/// Where `baton import` notes what a file was copied from. No list has it, so a copy shows only its
+/// original's attributes, and no tool takes the note along to another file.
+pub const ORIGIN: &[u8] = b"system.baton.origin";
+
 /// Those that the caller may know of.
 pub fn xattr_names(xattrs: &[(Bytes, Bytes)], caller: Caller) -> Vec<u8> {
     let shown = xattrs.iter().filter(|(name, _)| caller.uid == 0 || !name.starts_with(b"trusted."));
+    let shown = shown.filter(|(name, _)| name != ORIGIN);
     shown.flat_map(|(name, _)| name.iter().copied().chain([0])).collect()
 }
 

@@ -47,6 +47,6 @@ pub use baton_fuse_sys::{
 pub use deadline::ask_for_time;
 pub use handover::format as handover_format;
 pub use life::{Options, Order, serve, vet_mount};
-pub use ops::{WARMING, WARMING_LASTS, stores_xattr};
+pub use ops::{ORIGIN, WARMING, WARMING_LASTS, stores_xattr};
 pub use snapshots::SnapshotMount;
 pub use supervisor::{is_kept, stand_sentry, supervise};

@@ -47,7 +47,7 @@ use std::{
     rc::Rc,
 };
 
-pub use attrs::{WARMING, WARMING_LASTS, stores_xattr};
+pub use attrs::{ORIGIN, WARMING, WARMING_LASTS, stores_xattr};
 use baton_client::{Client, Handle};
 use baton_fuse_coherence::{Caches, DOOR, OpenFile, TIDY_EVERY};
 use baton_fuse_proto::request::{Node, Op, Request, UNKNOWN_THREAD};

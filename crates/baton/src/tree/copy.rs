@@ -17,7 +17,7 @@ use rustix::{
     process::geteuid,
 };
 
-use super::{BLOCK, foreign::ACCESS_ACL, held::Held, provenance};
+use super::{BLOCK, foreign::ACCESS_ACL, held::Held};
 
 /// Makes `to`, which must not exist.
 pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Held> {
@@ -27,6 +27,9 @@ pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Hel
             kind => mknodat(CWD, to, kind, Mode::RUSR, original.metadata.rdev())?,
         }
         let copy = Held::at(to)?;
+        if copy.metadata.nlink() == 0 {
+            return Err(Errno::NOENT.into());
+        }
         let is_ours = copy.metadata.uid() == geteuid().as_raw() && copy.metadata.nlink() == 1;
         return if is_ours { Ok(copy) } else { Err(io::Error::other("its copy was swapped")) };
     }
@@ -226,16 +229,20 @@ pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
     if !wanted.is_symlink() && (original.mode != copy.mode || original.xattrs != copy.xattrs) {
         chmod(&to, Mode::from_raw_mode(original.mode))?;
     }
-    let times = Timestamps {
-        last_access: provenance::atime(original),
-        last_modification: Timespec { tv_sec: wanted.mtime(), tv_nsec: wanted.mtime_nsec() },
-    };
-    utimensat(CWD, &to, &times, AtFlags::empty())?;
+    times(original, &copy)?;
     let copy = copy.look_again()?;
     match access_difference(original, &copy) {
         Some(what) => Err(io::Error::other(format!("its copy would have another {what}"))),
         None => Ok(copy),
     }
+}
+
+pub fn times(Held { metadata: wanted, .. }: &Held, copy: &Held) -> io::Result<()> {
+    let times = Timestamps {
+        last_access: Timespec { tv_sec: wanted.atime(), tv_nsec: wanted.atime_nsec() },
+        last_modification: Timespec { tv_sec: wanted.mtime(), tv_nsec: wanted.mtime_nsec() },
+    };
+    Ok(utimensat(CWD, copy.path(), &times, AtFlags::empty())?)
 }
 
 /// The copy may have some that the original has lost, or lists that came from its directory.

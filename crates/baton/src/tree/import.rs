@@ -10,7 +10,7 @@ use std::{
     fs,
     io::{
         self,
-        ErrorKind::{AlreadyExists, NotFound},
+        ErrorKind::{AlreadyExists, NotFound, StaleNetworkFileHandle},
     },
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
@@ -30,7 +30,7 @@ use rustix::{
 
 use super::{
     Pass, Progress, copy,
-    directory::limit_depth,
+    directory::{limit_depth, split},
     foreign::{NARROWED, Tally},
     held::{Held, Identity},
     is_within, lock, provenance,
@@ -107,7 +107,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     baton_os::raise_file_limit();
     let (left_behind, unread) = (Mutex::default(), AtomicU64::new(0));
     let pass = Pass::run(Progress::Bytes(std::slice::from_ref(&from)), args.jobs, |pass| {
-        let (first_copies, originals) = Default::default();
+        let (first_copies, links, originals) = Default::default();
         let import = Import {
             pass,
             from: &from,
@@ -118,6 +118,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             left_behind: &left_behind,
             unread: &unread,
             first_copies,
+            links,
             originals,
         };
         import.account_for(&from, &original);
@@ -126,6 +127,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             false => import.directory(&from, &original, copy),
         });
         pass.note(&from, outcome);
+        let mut links = Vec::from_iter(lock(&import.links).drain().filter(|it| it.1.len() > 1));
+        links.iter_mut().for_each(|(_, names)| names.sort());
+        pass.each(
+            &links,
+            |(_, names)| names[0].path.clone(),
+            |(identity, names)| import.rejoin(&original, *identity, names),
+        );
     })?;
     lock(&left_behind).print();
     if let count @ 1.. = unread.into_inner() {
@@ -139,6 +147,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 /// The first name of an inode that was copied, and which inode its copy is, unless that failed.
 type FirstCopy = Arc<OnceLock<Option<(PathBuf, Identity)>>>;
+
+/// One name of a file that has several, with the directories that it and its copy are in.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct LinkName {
+    path: PathBuf,
+    dirs: [Identity; 2],
+}
 
 /// Each `path` below is an entry's in the source. It is for messages, and is never opened.
 struct Import<'a> {
@@ -154,6 +169,7 @@ struct Import<'a> {
     unread: &'a AtomicU64,
     /// For originals that have several names.
     first_copies: Mutex<HashMap<Identity, FirstCopy>>,
+    links: Mutex<HashMap<Identity, Vec<LinkName>>>,
     /// For copies that have several names: the one original that each stands for.
     originals: Mutex<HashMap<Identity, Identity>>,
 }
@@ -205,6 +221,7 @@ impl Import<'_> {
                 unless_done(fs::remove_file(copy.path().join(name)), NotFound)?;
             }
         }
+        let dirs = [original.identity(), copy.identity()];
         self.each_child(path, original, |path, name, original| {
             self.clocks.see(original);
             if original.metadata.is_dir() {
@@ -212,7 +229,11 @@ impl Import<'_> {
             }
             match original.metadata.nlink() {
                 1 => self.file(original, &copy, name).map(drop)?,
-                _ => self.hard_link(path, original, &copy, name)?,
+                _ => {
+                    self.hard_link(path, original, &copy, name)?;
+                    let name = LinkName { path: path.into(), dirs };
+                    lock(&self.links).entry(original.identity()).or_default().push(name);
+                }
             }
             self.pass.count_file();
             Ok(())
@@ -231,20 +252,24 @@ impl Import<'_> {
         };
         if let Some(copy) = dir.child_if_any(name)?
             && copy::compare_attributes(original, &copy).is_ok()
-            && let reads = (self.verifies || provenance::is_in_doubt(original, &copy))
+            && let is_in_doubt = provenance::is_in_doubt(original, &copy)
+            && let reads = (self.verifies || is_in_doubt)
             && (!reads || compare(&copy).is_ok())
             && self.stands_for(&copy, original)
         {
             self.unread.fetch_add((!reads).into(), Relaxed);
             self.count_bytes(original);
-            let lacks_mark = provenance::lacks_mark(original, &copy);
-            return Ok(if lacks_mark { copy::attributes(original, copy)? } else { copy }.identity());
+            if is_in_doubt {
+                provenance::record(original, &copy)?;
+            }
+            return Ok(copy.identity());
         }
         let copy = replace(dir, name, |draft| {
             self.clocks.await_next_tick(original);
             let copy = copy::contents(original, draft, &self.pass.bar)?;
             copy::compare_contents(original, &copy)?;
-            copy::attributes(original, copy)
+            let copy = copy::attributes(original, copy)?;
+            provenance::record(original, &copy).map(|()| copy)
         })?;
         Ok(copy.identity())
     }
@@ -265,14 +290,48 @@ impl Import<'_> {
         if dir.child_if_any(name)?.is_some_and(|link| link.identity() == *identity) {
             return Ok(());
         }
-        let mut steps = first.iter().skip(self.from.iter().count());
-        let copy = steps.try_fold(self.top.child(".".as_ref())?, |dir, step| dir.child(step))?;
-        if copy.identity() != *identity {
-            return Err(io::Error::other("the copy of its other name was replaced meanwhile"));
+        let copy = self.below(self.top, first)?;
+        let link = |draft: &Path| {
+            linkat(CWD, copy.path(), CWD, draft, AtFlags::SYMLINK_FOLLOW)?;
+            Ok(draft.to_owned())
+        };
+        match (copy.identity() == *identity).then(|| replace(dir, name, link)) {
+            // A rename leaves both names if they are links to one file already.
+            Some(Ok(draft)) => unless_done(fs::remove_file(draft), NotFound),
+            Some(Err(error)) if self.below(self.top, first)?.identity() == *identity => Err(error),
+            // Another import has replaced the first copy, which `rejoin` sees to.
+            _ => Ok(()),
         }
-        replace(dir, name, |draft| {
-            Ok(linkat(CWD, copy.path(), CWD, draft, AtFlags::SYMLINK_FOLLOW)?)
-        })
+    }
+
+    /// Two imports at once each make a copy of a file with several names. Both then keep that of its
+    /// least name, and each looks again after any change, so the last to finish leaves them whole.
+    fn rejoin(&self, source: &Held, identity: Identity, names: &[LinkName]) -> io::Result<()> {
+        let copy_of = |it: &LinkName| Some(self.below(self.top, &it.path).ok()?.identity());
+        for _ in 0..DRAFT_TRIES {
+            let first = copy_of(&names[0]);
+            if first.is_some() && names[1..].iter().all(|it| copy_of(it) == first) {
+                return Ok(());
+            }
+            lock(&self.first_copies).remove(&identity);
+            for LinkName { path, dirs } in names {
+                let (parent, name) = split(path);
+                let (from, to) = (self.below(source, parent)?, self.below(self.top, parent)?);
+                let original = from.child(name)?;
+                if (original.identity(), [from.identity(), to.identity()]) != (identity, *dirs) {
+                    return Err(io::Error::other("one of its names was moved meanwhile"));
+                }
+                self.hard_link(path, &original, &to, name)?;
+                copy::times(&from, &to)?;
+            }
+        }
+        Err(io::Error::other("its copies were replaced again and again; run one import at a time"))
+    }
+
+    /// What is in the place of `path` in the source or the destination.
+    fn below(&self, top: &Held, path: &Path) -> io::Result<Held> {
+        let mut steps = path.iter().skip(self.from.iter().count());
+        steps.try_fold(top.child(".".as_ref())?, |dir, step| dir.child(step))
     }
 
     fn check(&self, path: &Path, original: &Held, copy: &Held) -> io::Result<()> {
@@ -359,11 +418,12 @@ fn replace<T>(dir: &Held, name: &OsStr, make: impl Fn(&Path) -> io::Result<T>) -
         let mut random = [0; 16];
         getrandom(&mut random, GetRandomFlags::empty())?;
         let draft = dir.path().join(format!("{DRAFT}{:032x}", u128::from_le_bytes(random)));
-        let discard = |_: &io::Error| drop(fs::remove_file(&draft));
-        let made = make(&draft).inspect_err(discard)?;
-        match fs::rename(&draft, dir.path().join(name)).inspect_err(discard) {
-            Err(error) if error.kind() == NotFound => {}
-            renamed => return renamed.map(|()| made),
+        let placed =
+            make(&draft).and_then(|made| fs::rename(&draft, dir.path().join(name)).map(|()| made));
+        let Err(error) = placed else { return placed };
+        let is_gone = fs::remove_file(&draft).is_err_and(|it| it.kind() == NotFound);
+        if !is_gone || !matches!(error.kind(), NotFound | StaleNetworkFileHandle) {
+            return Err(error);
         }
     }
     Err(io::Error::other(

@@ -1,18 +1,23 @@
 //! Which file a copy was last found equal to, so that a later import need read neither.
 //!
 //! Names, sizes and mtimes cannot tell: a renamed directory puts other files under old names, and a
-//! program can set an mtime back. So the nanoseconds of a copy's atime, which no read moves, are a hash
-//! of its original's inode number and ctime. An extended attribute would cost its readers a request.
+//! program can set an mtime back. So a copy keeps a hash of its original's inode number and ctime
+//! in [`ORIGIN`], an extended attribute that mounts do not list.
 
 use std::{
     collections::HashMap,
+    io,
     os::unix::fs::MetadataExt,
     sync::Mutex,
     thread,
     time::{Duration, Instant},
 };
 
-use rustix::fs::Timespec;
+use baton_fuse::ORIGIN;
+use rustix::{
+    fs::{XattrFlags, getxattr, setxattr},
+    io::Errno,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::held::Held;
@@ -22,26 +27,28 @@ const ALWAYS_READ: u64 = 64 * 1024;
 /// Twice the longest tick of the clock that Linux dates changes by.
 const TICK: Duration = Duration::from_millis(20);
 
-fn mark(Held { metadata, .. }: &Held) -> Option<i64> {
+fn mark(Held { metadata, .. }: &Held) -> Option<[u8; 8]> {
     let words = [metadata.ino().cast_signed(), metadata.ctime(), metadata.ctime_nsec()];
     let hash = xxh3_64(words.map(i64::to_le_bytes).as_flattened());
-    (metadata.is_file() && metadata.len() > ALWAYS_READ)
-        .then_some((hash % 1_000_000_000).cast_signed())
+    (metadata.is_file() && metadata.len() > ALWAYS_READ).then_some(hash.to_le_bytes())
 }
 
 /// For a copy that has been compared since the original was looked at.
-pub fn atime(original: &Held) -> Timespec {
-    let (tv_sec, nanos) = (original.metadata.atime(), original.metadata.atime_nsec());
-    Timespec { tv_sec, tv_nsec: mark(original).unwrap_or(nanos) }
-}
-
-pub fn lacks_mark(original: &Held, copy: &Held) -> bool {
-    mark(original).is_some_and(|it| it != copy.metadata.atime_nsec())
+pub fn record(original: &Held, copy: &Held) -> io::Result<()> {
+    let Some(mark) = mark(original) else { return Ok(()) };
+    match setxattr(copy.path(), ORIGIN, &mark, XattrFlags::empty()) {
+        // The upgrade is not finished, there is no room, or the copy is another user's. It will be read again.
+        Err(Errno::OPNOTSUPP | Errno::NOSPC | Errno::PERM) => Ok(()),
+        outcome => Ok(outcome?),
+    }
 }
 
 /// Whether a copy with the right attributes must be read all the same.
 pub fn is_in_doubt(original: &Held, copy: &Held) -> bool {
-    mark(original) != Some(copy.metadata.atime_nsec())
+    let mut found = [0; 8];
+    mark(original).is_none_or(|wanted| {
+        getxattr(copy.path(), ORIGIN, &mut found[..]) != Ok(wanted.len()) || found != wanted
+    })
 }
 
 /// What the ctimes that have been seen prove of the sources' clocks, which need not agree with ours.

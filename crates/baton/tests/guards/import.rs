@@ -122,6 +122,24 @@ fn an_import_outlasts_another_that_takes_its_draft_for_a_leftover() {
     );
 }
 
+/// In the pause, the names that have been copied get copies of their own, as from another import.
+#[test]
+fn an_import_joins_the_hard_links_that_another_has_parted() {
+    let cluster = Cluster::up();
+    run(
+        &cluster,
+        "mkdir src; echo frame >src/1; for n in $(seq 2 40); do ln src/1 src/$n; done
+        mkdir src/dir; touch src/dir/{a,b,c}; for n in $(seq 41 80); do ln src/1 src/$n; done",
+    );
+    import_with_a_pause(&cluster, || {
+        run(
+            &cluster,
+            "cd mnt/1/to; for n in $(ls | grep -v dir); do cp -p $n new; mv new $n; done",
+        );
+    });
+    run(&cluster, "baton import --check src mnt/2/to; diff -r src mnt/2/to");
+}
+
 #[test]
 fn a_copy_has_the_lists_attributes_devices_and_links_of_its_original() {
     run(
@@ -209,6 +227,23 @@ fn a_catch_up_sees_look_alike_files_in_a_renamed_directory() {
         mv src/{v1,old}; mv src/{v2,v1}; mv src/{old,v2}
         baton import src mnt/0/to; diff -r src mnt/1/to
         baton import src mnt/2/to | grep '2 files show no change'; baton import --check src mnt/3/to",
+    );
+}
+
+#[test]
+fn a_large_copy_shows_nothing_of_the_note_that_spares_it_a_second_reading() {
+    run(
+        &Cluster::up(),
+        r#"cp $(which baton) .; mkdir src mnt/0/home; seq 100000 >src/scene; chmod 444 src/scene
+        chown -R $user src mnt/0/home; touch -a -d @1600000000.123456789 src/scene
+        as_user ./baton import src mnt/0/home/to
+        test $(stat -c %.9X mnt/1/home/to/scene) = 1600000000.123456789
+        test -z "$(getfattr -m - mnt/1/home/to/scene)"
+        as_user ./baton import src mnt/2/home/to | grep '1 files show no change'
+
+        baton import src mnt/0/home/again; chown root mnt/0/home/again/scene; chmod 666 mnt/0/home/again/scene
+        fails 'not permitted' as_user setfattr -n system.baton.origin -v forged mnt/1/home/again/scene
+        fails 'not permitted' as_user setfattr -x system.baton.origin mnt/1/home/again/scene"#,
     );
 }
 

@@ -3,10 +3,11 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_fuse_coherence::{Errand, Need, Tick};
+pub use baton_fuse_proto::convert::ORIGIN;
 use baton_fuse_proto::{abi, convert, request::Request};
 use baton_fuse_sys::caller;
 use baton_wire::{
-    Errno, Ino,
+    Errno, Ino, Level,
     fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
     premise::{self, Premise},
 };
@@ -17,7 +18,7 @@ use super::{Filesystem, Result, rights::Act};
 /// How often attributes are fetched again because the file was truncated meanwhile.
 const SETTLE_TRIES: usize = 64;
 const STATFS_BLOCK: u64 = 4096;
-/// The kernel's own namespace, in which we keep only access control lists.
+/// The kernel's own namespace, in which we keep only access control lists and [`ORIGIN`].
 const SYSTEM: &[u8] = b"system.";
 /// Asking for this attribute, which no file has, says that the cache is being filled on purpose.
 pub const WARMING: &str = "system.baton.warming";
@@ -214,6 +215,10 @@ impl Filesystem {
             _ if is_foreign(&name) || value.is_some() && !has_namespace(&name) => {
                 return Err(Errno::NOTSUP);
             }
+            // Mounts of the release before would list it.
+            _ if name == ORIGIN && self.host().level().get() < Level(8) => {
+                return Err(Errno::NOTSUP);
+            }
             0 => XattrMode::Any,
             libc::XATTR_CREATE => XattrMode::Create,
             libc::XATTR_REPLACE => XattrMode::Replace,
@@ -306,7 +311,7 @@ pub fn stores_xattr(name: &[u8]) -> bool {
 }
 
 pub(super) fn is_foreign(name: &[u8]) -> bool {
-    name.starts_with(SYSTEM) && !ACLS.contains(&name) || name == SELINUX_LABEL
+    name.starts_with(SYSTEM) && !ACLS.contains(&name) && name != ORIGIN || name == SELINUX_LABEL
 }
 
 fn has_namespace(name: &[u8]) -> bool {

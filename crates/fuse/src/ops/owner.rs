@@ -138,7 +138,7 @@ impl Filesystem {
     /// Whether only its owner may set or remove this attribute of the inode.
     pub(super) async fn takes_owner(&self, request: &Request, name: &[u8]) -> Result<bool> {
         if request.caller.uid == 0 || !name.starts_with(b"user.") {
-            return Ok(ACLS.contains(&name));
+            return Ok(ACLS.contains(&name) || name == super::ORIGIN);
         }
         let attr = self.client.stat(request.ino).await?;
         Ok(attr.kind == Kind::Dir && u32::from(attr.mode) & libc::S_ISVTX != 0)
