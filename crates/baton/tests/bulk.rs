@@ -116,6 +116,18 @@ fn a_parallel_removal_takes_only_what_it_was_given_and_may_remove() {
 }
 
 #[test]
+fn an_empty_directory_is_removed_though_it_cannot_be_read() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        mkdir -p mnt/0/home/{{shut,job/shut,full/frames}}; chown -R 1234 mnt/0/home
+        chmod 0 mnt/0/home/{{shut,job/shut,full}}
+        artist ./baton rm -r mnt/0/home/{{shut,job}}
+        refused 'Permission denied' artist ./baton rm -r mnt/0/home/full
+        [ "$(ls mnt/1/home)" = full ]"#
+    ));
+}
+
+#[test]
 fn paths_of_over_4096_bytes_are_copied_imported_and_removed() {
     Cluster::up().sh(&format!(
         r#"{PRELUDE}

@@ -80,8 +80,15 @@ fn remove(
 ) -> io::Result<()> {
     let attempt = || -> io::Result<()> {
         if kind.is_dir() {
-            empty(pass, path, &dir.child(name)?)?;
-            return Ok(unlinkat(dir, name, AtFlags::REMOVEDIR)?);
+            let rmdir = || unlinkat(dir, name, AtFlags::REMOVEDIR);
+            return match empty(pass, path, &dir.child(name)?) {
+                Ok(()) => Ok(rmdir()?),
+                // One that is empty already need not be readable.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    rmdir().map_err(|_| error)
+                }
+                Err(error) => Err(error),
+            };
         }
         unlinkat(dir, name, AtFlags::empty())?;
         pass.count_file();
