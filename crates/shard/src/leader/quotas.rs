@@ -1,9 +1,10 @@
 //! Judges changes by the quotas. The verdict is logged as evidence, so a retry gets the same.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use baton_wire::{
     Ino, ProjectId,
+    audit::Locate,
     fs::{CHUNK_MAX, Entry, Extent, Kind, Name, RenameMode},
     quota::{self, Amount, Growth, Headroom},
     restore::{Graft, Source},
@@ -15,7 +16,7 @@ use super::{Leader, accounts::Figures, coordinator::PEER_PATIENCE, reservations:
 use crate::{
     peer::Sight,
     state::{
-        change::{Order, Sighting},
+        change::{Ancestry, Order, Sighting},
         inode::Inode,
     },
 };
@@ -280,7 +281,35 @@ impl Leader {
             return Ok(false);
         }
         self.refresh_accounts().await;
-        Ok(!self.is_any_counting() && differ().await?)
+        Ok(differ().await? && (!self.is_any_counting() || self.lie_apart(dir, ino).await?))
+    }
+
+    /// Goes by ancestors, since projects lag in a recount. False if that cannot tell: a file knows only its last name.
+    async fn lie_apart(&self, dir: Ino, ino: Ino) -> Result<bool, Refusal> {
+        if !self.promises_room() || self.look(ino, None).await?.attr.is_none_or(|it| it.nlink != 1)
+        {
+            return Ok(false);
+        }
+        // The tree may move between the two walks, but then they share a directory all the same.
+        let ways = futures::future::join(self.way_to_top(dir), self.way_to_top(ino)).await;
+        Ok(ways.0.zip(ways.1).is_some_and(|(one, other)| one.is_disjoint(&other)))
+    }
+
+    /// An inode and its ancestors, up to the first that has a quota, or the root.
+    async fn way_to_top(&self, mut ino: Ino) -> Option<BTreeSet<Ino>> {
+        let locate = async |ino: Ino, cookie| {
+            self.map.ask_leader(ino.shard(), &Locate { ino, cookie }).await
+        };
+        let (mut way, mut place) = (BTreeSet::from([ino]), locate(ino, None).await?.place);
+        while ino != Ino::ROOT && self.map.get().quota_on(ino).is_none() {
+            let (dir, cookie) = place?;
+            let found = locate(dir, Some(cookie)).await?;
+            if found.child?.1.ino != ino || !way.insert(dir) || way.len() > Ancestry::DEPTH_MAX {
+                return None;
+            }
+            (ino, place) = (dir, found.place);
+        }
+        Some(way)
     }
 
     async fn projects_of_names(&self, ino: Ino) -> Result<Vec<ProjectId>, Refusal> {

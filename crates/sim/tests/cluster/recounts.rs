@@ -81,3 +81,24 @@ fn directories_that_keep_leaving_a_quota_do_not_hold_a_refusal_up_for_ever() {
         let _ = stage.within(3 * SECOND, baton_host::race(moving, writing)).await;
     });
 }
+
+#[test]
+fn a_recount_lets_no_link_across_an_edge_and_refuses_none_within_one() {
+    play(async |stage| {
+        let (top, bottom) = (stage.mkdir(ROOT, "top").await, deep_tree(stage, ROOT).await);
+        let outsider = stage.save(ROOT, "outsider").await.unwrap();
+        let insider = stage.save(top, "insider").await.unwrap();
+        let newcomer = stage.save(bottom, "newcomer").await.unwrap();
+        stage.limit(top, Some(100 * BIG), None).await;
+        stage.shift(ROOT, "seq", top).await.unwrap();
+        let link = async |ino, dir, to| stage.a.link(ino, dir, &name(to)).await.map(drop);
+        let outcomes = futures::future::join3(
+            link(outsider, top, "in"),
+            link(insider, ROOT, "out"),
+            link(newcomer, top, "within"),
+        )
+        .await;
+        assert_eq!(outcomes, (Err(Errno::XDEV), Err(Errno::XDEV), Ok(())));
+        stage.check_counts().await;
+    });
+}
