@@ -16,8 +16,8 @@ Each was a suspicion, with no case that showed it. "Read" means that no cluster 
 | Lead | Result |
 |---|---|
 | `maintenance` ends a drain, or puts an emptied node back in service | Fixed before. After `drain --keep`, `maintenance` and `--end`, the node is still draining, and the command says so. |
-| The map keeps a workstation's old `endpoint` after a reload | True: the session is inherited, and only a new one reports it. `status` shows the old address. Writes, `fsync` and `msync` crossed both ways within 0.2 s, also after every storage node had been reloaded. Not changed. |
-| With three seats on empty disks, `status` says that all answer, and points to `recover` | True. It now first says to see that they were started with their own disks mounted. It still cannot tell which were not. |
+| The map keeps a workstation's old `endpoint` after a reload | True: the session is inherited, and only a new one reports it. `status` shows the old address. Writes, `fsync` and `msync` crossed both ways within 0.2 s, also after every storage node had been reloaded. It is [fixed](bug-status-of-addresses-and-empty-disks.md). |
+| With three seats on empty disks, `status` says that all answer, and points to `recover` | True. It now first says to see that they were started with their own disks mounted. It also [names those that were not](bug-status-of-addresses-and-empty-disks.md). |
 | Seats with damaged metadata "do NOT answer" | Real, and [fixed](bug-keeper-7-a-size-that-never-reached-the-disk.md#status-took-those-nodes-for-absent). |
 | The backup deletes from the vault during a recovery | It refuses to run (`a_lost_root_is_restored_and_the_backup_is_left_alone_until_then`). |
 

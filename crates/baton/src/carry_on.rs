@@ -52,6 +52,8 @@ pub struct Args {
 #[derive(Default)]
 pub struct Survey {
     pub answering: BTreeSet<NodeId>,
+    /// Those of them that know of no seat, as any disk that has been in the cluster does.
+    pub blank: BTreeSet<NodeId>,
     /// The nodes that do not answer, and that some seat is waiting for.
     pub awaited: Vec<NodeId>,
 }
@@ -72,7 +74,13 @@ pub async fn survey(admin: &Admin) -> Survey {
     answers.retain(|_, answer| answer.is_some());
     let awaited = answers.values().flatten().flat_map(|it| it.nodes.iter().copied());
     let awaited: BTreeSet<_> = awaited.filter(|node| !answers.contains_key(node)).collect();
-    Survey { answering: answers.into_keys().collect(), awaited: awaited.into_iter().collect() }
+    let blank = answers.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it.seats.is_empty()));
+    let blank = blank.map(|(node, _)| *node).collect();
+    Survey {
+        answering: answers.into_keys().collect(),
+        blank,
+        awaited: awaited.into_iter().collect(),
+    }
 }
 
 /// What `status` says of replicas that wait.
@@ -102,7 +110,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 async fn carry_on(admin: &Admin, without: &[NodeId]) -> Result<()> {
     let (order, abandon) = (CarryOn { without: without.into() }, Abandon { nodes: without.into() });
     for _ in 0..ROUNDS {
-        let Survey { answering, awaited } = survey(admin).await;
+        let Survey { answering, awaited, .. } = survey(admin).await;
         if let Some(node) = without.iter().find(|node| answering.contains(node)) {
             bail!("node {node} answers; if it is waited for all the same, stop it first");
         }

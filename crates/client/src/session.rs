@@ -6,7 +6,8 @@ use baton_host::{Time, race};
 use baton_wire::{
     Call, Cast, Errno, Level, Role, SessionId, ShardId,
     council::{
-        DeclareLevel, Forfeit, Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage,
+        DeclareEndpoint, DeclareLevel, Forfeit, Join, Joined, Leave, Nudge, Renew, RenewWithWindow,
+        Renewal, Usage,
     },
     map::Standing,
     recovery::{GetRemovals, HasStayedMounted},
@@ -305,6 +306,7 @@ impl Client {
         if self.session_is(id) {
             self.open_window(id, sent, renewal);
             self.declare_level();
+            self.declare_endpoint();
             self.name_lasting_opens();
         }
         let has_news = || {
@@ -325,6 +327,17 @@ impl Client {
         if map.nodes.get(&self.0.host.node()).is_some_and(|info| info.level != level) {
             self.spawn(|client| async move {
                 client.0.map.council().attempt(&DeclareLevel(level)).await;
+            });
+        }
+    }
+
+    fn declare_endpoint(&self) {
+        let (endpoint, map) = (&self.0.config.endpoint, self.0.map.get());
+        let known = map.nodes.get(&self.0.host.node()).filter(|_| map.level >= Level(8));
+        if known.is_some_and(|info| !info.stores && info.endpoint != *endpoint) {
+            let declare = DeclareEndpoint(endpoint.clone());
+            self.spawn(|client| async move {
+                client.0.map.council().attempt(&declare).await;
             });
         }
     }

@@ -53,6 +53,11 @@ pub enum Joined {
 pub struct DeclareLevel(pub Level);
 call!(160, Council, DeclareLevel => Led<()>);
 
+/// From level 8: the same for a workstation's address.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeclareEndpoint(pub String);
+call!(162, Council, DeclareEndpoint => Led<()>);
+
 /// Opens a new window. It is answered from a read-index taken after it arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {

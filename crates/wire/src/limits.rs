@@ -10,7 +10,9 @@ use crate::{
     activity::{GetActivity, GetWaits},
     admin::{GetAwaited, GetMap, GetStatus},
     audit::{Explain, GetBusy, Locate, SumDirectory, SumFiles},
-    council::{DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow, WatchMap},
+    council::{
+        DeclareEndpoint, DeclareLevel, Join, Leave, Relay, Renew, RenewWithWindow, WatchMap,
+    },
     shard::{Ask, Change, Detour, Doubt, Query, Submit, VIA},
     snapshot::ReadPast,
     store::{Attest, IsGone, Ping, ReadBlocks},
@@ -21,7 +23,7 @@ use crate::{
 pub const LEVEL: Level = Level(7);
 
 /// What a read-only mount may send. Whatever rides inside one of these is checked in its turn.
-const READERS_METHODS: [u16; 16] = [
+const READERS_METHODS: [u16; 17] = [
     Ask::METHOD,
     Submit::METHOD,
     ReadBlocks::METHOD,
@@ -29,6 +31,7 @@ const READERS_METHODS: [u16; 16] = [
     RenewWithWindow::METHOD,
     Join::METHOD,
     DeclareLevel::METHOD,
+    DeclareEndpoint::METHOD,
     Leave::METHOD,
     Relay::METHOD,
     Detour::METHOD,

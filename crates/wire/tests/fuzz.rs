@@ -19,7 +19,7 @@ fn fuzz_messages() {
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
         calls!(bytes => transient::Admit);
         values!(bytes => council::OnProbation);
-        calls!(bytes => council::DeclareLevel, admin::FinishUpgrade);
+        calls!(bytes => council::DeclareLevel, council::DeclareEndpoint, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => audit::VerifyMetadata, recovery::ListRemains, recovery::Mend,
             recovery::Repaired, recovery::HasStayedMounted, recovery::GetRemovals);

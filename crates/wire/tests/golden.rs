@@ -34,6 +34,7 @@ fn golden_public_messages() {
         audit::GetBusy,
         council::Join,
         council::DeclareLevel,
+        council::DeclareEndpoint,
         council::Renew,
         council::RenewWithWindow,
         council::Announce,

@@ -28,6 +28,7 @@ pub async fn diagnose(admin: &Admin) -> String {
     let (replies, survey) = join(replies, carry_on::survey(admin)).await;
     let lines = Vec::from_iter(nodes.iter().zip(replies).map(|((node, endpoint), reply)| {
         let state = match reply {
+            Ok(_) if survey.blank.contains(node) => "answers, but was started on an EMPTY disk",
             Ok(_) => "answers",
             // Without its agent, a node still takes part in the survey.
             Err(_) if survey.answering.contains(node) => {

@@ -160,6 +160,28 @@ fn a_reload_beside_dead_nodes_is_refused_though_the_node_stalls_meanwhile() {
 }
 
 #[test]
+fn status_names_the_seats_that_were_started_on_empty_disks() {
+    Cluster::up().sh(r#"baton dev kill . 2 3 4; baton dev wipe . 2 3
+        for node in 2 3; do timeout 20 baton dev restart . $node > /dev/null 2>&1 & done
+        timeout 120 sh -c 'until baton status 2> diagnosis
+            test $(grep -c " [23], at .*, answers" diagnosis) = 2; do sleep 0.2; done'
+        cat diagnosis; wait
+        test $(grep -c ' [23], at .*, answers, but was started on an EMPTY disk' diagnosis) = 2
+        test $(grep -c EMPTY diagnosis) = 2"#);
+}
+
+#[test]
+fn status_shows_the_address_that_a_reload_has_given_a_workstation() {
+    Cluster::empty().sh(r#"
+        trap 'baton dev down home' EXIT
+        baton dev up home --nodes 5 --mounts 6
+        sed -Ei 's/^((endpoint|listen) = ".*):[0-9]+"/\1:7347"/' home/conf/5/node.toml
+        baton dev reload home 5
+        timeout 60 sh -c 'until baton status -c home | grep :7347; do sleep 0.2; done'
+        echo frame > home/mnt/5/file; grep frame home/mnt/0/file"#);
+}
+
+#[test]
 fn status_does_not_take_seats_with_damaged_metadata_for_absent() {
     Cluster::up().sh(r#"baton dev kill . 2 3 4
         truncate -s 4096 data/[23]/council/log/log

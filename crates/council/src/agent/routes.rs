@@ -59,6 +59,7 @@ impl Agent {
         let mut routes = Routes { agent: self.clone(), by_method: Map::default() };
         routes.add_with(&[Role::Mount], Leader::join, |join: &Join| Some(&join.endpoint));
         routes.add(&[Role::Mount], Leader::declare_level);
+        routes.add_with(&[Role::Mount], Leader::declare_endpoint, |it| Some(&it.0));
         routes.add(&[Role::Mount], Leader::renew);
         routes.add(&[Role::Mount], Leader::renew_with_window);
         routes.add(&[Role::Mount], Leader::leave);

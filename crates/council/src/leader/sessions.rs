@@ -7,10 +7,10 @@ use baton_host::{Map, Set, Time};
 use baton_wire::{
     Level, NodeId, SessionId,
     council::{
-        Announce, AwaitRevoke, BeginRevoke, FindStraggler, IsOutOfTouch, Join, Joined, Leave,
-        Renew, RenewWithWindow, Renewal, Revoke, Straggler,
+        Announce, AwaitRevoke, BeginRevoke, DeclareEndpoint, FindStraggler, IsOutOfTouch, Join,
+        Joined, Leave, Renew, RenewWithWindow, Renewal, Revoke, Straggler,
     },
-    map::Standing,
+    map::{ClusterMap, Standing},
     room,
     timing::LEASE,
 };
@@ -47,6 +47,21 @@ impl Revocations {
 }
 
 impl Leader {
+    pub async fn declare_endpoint(
+        self: Rc<Self>,
+        node: NodeId,
+        DeclareEndpoint(endpoint): DeclareEndpoint,
+    ) -> Answer<()> {
+        let is_news = |map: &ClusterMap| {
+            map.level >= Level(8)
+                && map.nodes.get(&node).is_some_and(|it| !it.stores && it.endpoint != endpoint)
+        };
+        if !is_news(self.council.state().map()) {
+            return Ok(());
+        }
+        self.commit(Command::DeclareEndpoint(node, endpoint)).await
+    }
+
     pub async fn join(self: Rc<Self>, node: NodeId, join: Join) -> Answer<Joined> {
         if !self.council.state().map().lets_mount(node) {
             self.confirm().await?;

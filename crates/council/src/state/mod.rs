@@ -96,6 +96,8 @@ pub enum Command {
     RemoveQuota(ProjectId),
     /// As `Expire`, at the mount's own wish, from level 8.
     Leave(SessionId),
+    /// A workstation has been reloaded at another address, from level 8.
+    DeclareEndpoint(NodeId, String),
 }
 
 /// One decision of the planner.
@@ -213,6 +215,7 @@ impl Writer<'_> {
             Command::Disclaim(node, recorded) => self.disclaim(node, recorded),
             Command::RaiseLevel(level) => self.raise_level(level),
             Command::DeclareLevel(node, level) => self.declare_level(node, level),
+            Command::DeclareEndpoint(node, endpoint) => self.declare_endpoint(node, endpoint),
             Command::GiveUp(nodes) => self.give_up(&nodes),
             Command::RefoundShards(orders) => self.refound_shards(orders),
             Command::Refound(charter) => self.refound(*charter),

@@ -212,6 +212,12 @@ impl Writer<'_> {
         }
     }
 
+    pub(super) fn declare_endpoint(&mut self, node: NodeId, endpoint: String) {
+        if let Some(info) = self.map().nodes.get(&node).filter(|it| !it.stores).cloned() {
+            self.set_node(node, NodeInfo { endpoint, ..info });
+        }
+    }
+
     pub(super) fn invite(&mut self, node: NodeId, endpoint: String, limits: Limits) {
         if !self.map().nodes.contains_key(&node) && !self.map().has_forgotten(node) {
             self.set_node(node, NodeInfo { endpoint, limits, ..NodeInfo::default() });
