@@ -232,6 +232,9 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [host-7 and host-8](bug-host-7-fstab-and-a-late-cluster.md): with fstab, jobs ran without the tree
 - [host-9](bug-host-9-systemd-refused-the-door.md): systemd never stored the door
 - [host-11](bug-host-11-snapshots-went-with-the-schedule-off.md): full disks dropped snapshots though the schedule was off
+- [A recount let hard links cross a quota's edge](bug-a-recount-let-links-cross.md)
+- [`rm -r` failed on an empty directory of mode 0](bug-rm-of-an-unreadable-directory.md)
+- [`status` gave an old address, and took empty disks for sound](bug-status-of-addresses-and-empty-disks.md)
 - [Two imports removed each other's drafts](bug-imports-removed-each-others-drafts.md)
 - [jobs-2 and jobs-8](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md): one job's lost lock gave other programs errors
 - [jobs-4 and jobs-6](bug-jobs-4-when-a-push-is-given-up.md): pushes were given up too early, and too late
