@@ -12,6 +12,7 @@
 //! has been committed needs a barrier too, if another mount may have its file open.
 
 mod arming;
+mod bell;
 mod files;
 pub mod holder;
 mod limits;
