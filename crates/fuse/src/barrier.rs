@@ -12,7 +12,6 @@
 //! has been committed needs a barrier too, if another mount may have its file open.
 
 mod arming;
-mod bell;
 mod files;
 pub mod holder;
 mod limits;

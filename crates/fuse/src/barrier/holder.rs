@@ -14,7 +14,7 @@ use std::{
     },
     process::{Child, Command, Stdio},
     ptr,
-    sync::{Arc, Mutex, PoisonError, Weak},
+    sync::Mutex,
     thread,
 };
 
@@ -113,7 +113,6 @@ fn send(socket: &UnixStream, fds: &[BorrowedFd; 2]) -> io::Result<()> {
 
 /// The body of the process. It gets the door anew for each barrier, and so keeps no idle mount busy.
 pub fn hold_barriers() -> io::Result<()> {
-    let _bell = super::bell::hang(outwait_barriers);
     loop {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let (mut control, mut byte) = (RecvAncillaryBuffer::new(&mut space), [0]);
@@ -130,23 +129,9 @@ pub fn hold_barriers() -> io::Result<()> {
     }
 }
 
-/// Each barrier's door, for as long as it is held.
-static DOORS: Mutex<Vec<Weak<OwnedFd>>> = Mutex::new(Vec::new());
-
-fn outwait_barriers() {
-    let door = DOORS.lock().unwrap_or_else(PoisonError::into_inner).iter().find_map(Weak::upgrade);
-    if let Some(door) = door {
-        let _sync_cannot_fail = openat(&*door, ".", OFlags::RDONLY, Mode::empty()).and_then(rustix::fs::syncfs);
-    }
-}
-
 /// Returns once the barrier has been lifted. The flusher comes to the files in the order in which they were dirtied.
 fn hold(door: OwnedFd, mut leash: UnixStream) -> io::Result<()> {
-    let (door, mut orders) = (Arc::new(door), [0; 2]);
-    let mut doors = DOORS.lock().unwrap_or_else(PoisonError::into_inner);
-    doors.retain(|it| it.strong_count() > 0);
-    doors.push(Arc::downgrade(&door));
-    drop(doors);
+    let mut orders = [0; 2];
     leash.read_exact(&mut orders)?;
     let [with_trial, copies_pages] = orders.map(|it| it != 0);
     let tripwire = openat(&door, TRIPWIRE, OFlags::RDWR | OFlags::DIRECT, Mode::empty())?;
@@ -156,7 +141,7 @@ fn hold(door: OwnedFd, mut leash: UnixStream) -> io::Result<()> {
         drop(tripwire.try_clone()?);
     }
     arm(&tripwire)?;
-    let verdict = openat(&door, VERDICT, OFlags::RDWR, Mode::empty())?;
+    let verdict = openat(door, VERDICT, OFlags::RDWR, Mode::empty())?;
     let _page = DirtyPage::of(&verdict)?;
     if copies_pages {
         // Such a kernel reports no failure of a write-back that begins after the end of the mount.
