@@ -797,6 +797,26 @@ fn a_reader_at_the_gate_is_not_forgotten_when_the_daemon_crashes() {
 }
 
 #[test]
+fn a_reader_at_the_gate_goes_on_after_a_crash() {
+    let scene = Scene::new();
+    let start = format!("BATON_SURVIVE_CRASHES=true baton dev restart . {NODE}");
+    scene.cluster.sh(&start);
+    let (file, daemon) = (File::open(&scene.here).unwrap(), scene.cluster.pid(NODE));
+    scene.cluster.dev("isolate", &[&NODE.to_string()]);
+    fs::write(&scene.there, "oldnew").unwrap();
+    let found = thread::scope(|scope| {
+        let look = scope.spawn(|| sent(&file, 3, 100));
+        // The daemon has then taken the call from the gate's queue.
+        thread::sleep(2 * baton_wire::timing::WINDOW);
+        signal(daemon, libc::SIGKILL);
+        scene.cluster.dev("heal", &[&NODE.to_string()]);
+        scene.cluster.sh(&start);
+        look.join().unwrap()
+    });
+    assert_eq!(found.unwrap(), b"new");
+}
+
+#[test]
 fn a_node_that_cannot_have_a_gate_refuses_to_mount_and_says_why() {
     let cluster = Cluster::up();
     let complaint = cluster.sh(&format!(
