@@ -482,6 +482,7 @@ impl Client {
         if open.access.write {
             file.writers.update(|writers| writers - 1);
             if file.writers.get() == 0 {
+                file.note_last_writer_gone();
                 self.give_back_soon(file);
                 // A mapping can outlast its descriptor's `close`.
                 self.settle_in_background(file);

@@ -4,7 +4,7 @@
 //! `fsync` once on each handle that was open at the time. A later handle finds the file as it has been saved.
 //!
 //! A mount that has itself written to the file is not told. Its programs take an error for the loss of their own
-//! writes: an appender would add its record again. So other mounts buffer nothing for the file until that one has closed it.
+//! writes: an appender would add its record again. So other mounts buffer nothing for the file until that one has no writer left.
 
 use baton_host::Map;
 use baton_wire::{Errno, Ino, NodeId, token::Forfeits};
@@ -44,6 +44,11 @@ impl File {
 
     pub(crate) fn is_spared_forfeits(&self) -> bool {
         self.handles.get() > 0 && self.forfeits.get().has_written
+    }
+
+    /// No descriptor is left whose writes a program could take for lost.
+    pub(crate) fn note_last_writer_gone(&self) {
+        self.forfeits.update(|seen| SeenForfeits { has_written: false, ..seen });
     }
 
     pub(crate) fn note_written(&self) {

@@ -309,6 +309,24 @@ fn an_fsync_of_a_stripe_fails_if_an_earlier_one_had_died_with_its_node() {
     });
 }
 
+/// The write is lost, so it was buffered.
+#[test]
+fn a_reader_on_a_node_that_once_wrote_lets_others_buffer_and_is_told_of_their_loss() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let (reader, writer) =
+            (s.b.open(ino, false).await.unwrap(), s.b.open(ino, true).await.unwrap());
+        s.b.write(ino, writer, 0, text("b")).await.unwrap();
+        s.b.close(writer).await.unwrap();
+        s.world.sleep(MINUTE).await;
+        let theirs = s.a.open(ino, true).await.unwrap();
+        s.a.write(ino, theirs, 0, big(1)).await.unwrap();
+        s.world.kill(A);
+        assert!(s.b.sync(reader).await.is_err());
+        assert_eq!(s.c.get(ino).await.unwrap(), text("b"));
+    });
+}
+
 #[test]
 fn an_fsync_of_one_stripe_fails_if_another_has_died_with_its_node() {
     play(async |s| {
