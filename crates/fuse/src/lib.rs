@@ -35,7 +35,9 @@ mod snapshots;
 mod supervisor;
 
 pub use barrier::holder::{HOLDER_COMMAND, hold_barriers};
-pub use baton_fuse_coherence::shared::{SENTRY_COMMAND, Supervisor, kept::Kept};
+pub use baton_fuse_coherence::shared::{
+    SENTRY_COMMAND, Supervisor, kept::Kept, watch::dismiss_sentry,
+};
 pub use baton_fuse_sys::{
     mount::{abort, unmount},
     power::{BRAKE_COMMAND, delay_suspends},

@@ -132,6 +132,8 @@ pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<Co
 /// Keeps the pid, and so whatever watches over it, the port, and the signals that are pending.
 pub fn become_it(mut binary: &Path, consent: Consent, port: &TcpListener, proofs: &[Proof]) -> ! {
     if !consent.takes_blocked_signals {
+        // The same releases would leave it a zombie.
+        baton_fuse::dismiss_sentry();
         match signals::is_end_pending() {
             // The mount has been handed over, so it takes another daemon to end it.
             Ok(true) => binary = Path::new(THIS_BINARY),

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// What makes a release say nothing of blocked signals, like 0.3.0.
-const OLDER: &str = "unset BATON_BLOCKS_SIGNALS";
+pub const OLDER: &str = "unset BATON_BLOCKS_SIGNALS";
 
 fn await_clean_stop(farm: &Farm) {
     within(SOON, || has_ended(farm.pid(0)).then_some(()));

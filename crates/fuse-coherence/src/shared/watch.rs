@@ -8,7 +8,7 @@ use std::{
     },
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::{Arc, Mutex, PoisonError, atomic::Ordering::SeqCst},
     thread,
     time::Duration,
 };
@@ -17,7 +17,8 @@ use baton_fuse_sys::{aside, device::Device, mount};
 use baton_host::Time;
 use baton_wire::Ino;
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, kill_process, pidfd_open, waitid,
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, kill_process, pidfd_open, pidfd_send_signal,
+    waitid,
 };
 
 use super::{
@@ -29,6 +30,24 @@ use super::{
 };
 
 const ACCEPTANCE_POLL: Duration = Duration::from_millis(1);
+/// A sentry that is stuck in a purge may be waiting for the next daemon.
+const DISMISSAL_LIMIT: Duration = Duration::from_secs(1);
+
+/// The mount's thread has halted by the time that [`dismiss_sentry`] needs this.
+static LATEST_SENTRY: Mutex<Option<OwnedFd>> = Mutex::new(None);
+
+/// Ends and reaps the sentry of a mount that has been handed over, before an `exec` of a release that has none.
+pub fn dismiss_sentry() {
+    let Some(sentry) = LATEST_SENTRY.lock().unwrap_or_else(PoisonError::into_inner).take() else {
+        return;
+    };
+    let _ = pidfd_send_signal(&sentry, Signal::KILL);
+    let (give_up, how) =
+        (super::now() + DISMISSAL_LIMIT, WaitIdOptions::EXITED | WaitIdOptions::NOHANG);
+    while matches!(waitid(WaitId::PidFd(sentry.as_fd()), how), Ok(None)) && super::now() < give_up {
+        thread::sleep(ACCEPTANCE_POLL);
+    }
+}
 
 pub struct Watch {
     how: Supervisor,
@@ -276,6 +295,8 @@ impl Watch {
         let sentry = Process::spawn(&mut command, &self.mountpoint, &self.kept)?;
         let Process(child, _) = self.sentry.insert(sentry);
         self.kept.set(SENTRY, Some(pidfd_open(Pid::from_child(child), PidfdFlags::empty())?));
+        *LATEST_SENTRY.lock().unwrap_or_else(PoisonError::into_inner) =
+            self.kept.copy_of(SENTRY).ok();
         self.process.iter().for_each(|it| it.tell(&self.kept));
         let pid_file = self.how.pid_file.as_ref().map(|it| it.with_extension(SENTRY_COMMAND));
         pid_file.map_or(Ok(()), |file| fs::write(file, format!("{}\n", child.id())))
