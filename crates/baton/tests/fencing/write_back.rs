@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::Path,
     thread,
     time::Duration,
@@ -66,6 +66,23 @@ fn a_close_that_is_given_such_a_failure_still_ends_its_callers_locks() {
     lock(&holder, libc::F_SETLK, libc::F_WRLCK).unwrap();
     let _reports_the_failure = close(File::open(&here).unwrap());
     lock(&open(&there), libc::F_SETLK, libc::F_WRLCK).unwrap();
+}
+
+#[test]
+fn sync_file_range_reports_a_store_that_an_outage_has_lost() {
+    let farm = Farm::up();
+    let [here, there] = [0, 1].map(|node| farm.mount(node).join("canvas"));
+    let (file, _mapping) = dirty_page(&here);
+    farm.run("baton dev pause . 2 3 4");
+    let all = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it takes only numbers.
+    let is_written = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, all) } == 0;
+    farm.run("baton dev resume . 2 3 4");
+    await_service(&farm);
+    let _saves_what_was_buffered = file.sync_all();
+    assert!(!is_written || within(SOON, || fs::read(&there).ok()) == b"new");
 }
 
 #[test]
