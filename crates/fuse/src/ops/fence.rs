@@ -97,12 +97,6 @@ impl Filesystem {
             // The kernel would give an error to the file's next `close`, which may be anyone's, and then
             // send no `FLUSH`. So we report the loss ourselves, as for buffered writes.
             Box::pin(self.lose_stores(request.ino, cause)).await;
-            // Without a lock here, a missing `FLUSH` leaves none behind. A call of our own clears the error for `close`.
-            if !self.client.may_seem_locked(request.ino) && !self.is_retrieval(request) {
-                let (filesystem, ino) = (self.clone(), request.ino);
-                self.host().spawn(async move { filesystem.clear_kernels_error(ino).await });
-                return Err(cause);
-            }
             return self.answer(request, &SizeOut { size, padding: 0 });
         }
         outcome

@@ -127,19 +127,6 @@ impl Filesystem {
         is_saved.await.is_ok()
     }
 
-    /// Reporting a failed write-back to one descriptor takes it from the next `close`, and leaves it for the others' syncs.
-    pub(super) async fn clear_kernels_error(&self, ino: Ino) {
-        let threads = self.flusher.threads.clone();
-        let clear = self.caches.door.lend_file(ino, move |file| {
-            let wait = libc::SYNC_FILE_RANGE_WAIT_BEFORE;
-            // SAFETY: it takes only numbers.
-            threads
-                .open(file.as_raw_fd())
-                .map(|it| unsafe { libc::sync_file_range(it.as_raw_fd(), 0, 0, wait) })
-        });
-        clear.await;
-    }
-
     /// False also if the mapper has gone, or has closed the file.
     fn write_back_by_borrowing(&self, ino: Ino) -> impl Future<Output = bool> + use<> {
         let file = FileId { connection: self.holders.connection, ino };
