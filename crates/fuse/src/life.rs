@@ -305,18 +305,15 @@ impl Makings {
             tracing::warn!(
                 "files that lost writes in the crash now give EIO; if it cost any lock, so do all that are open for writing or were locked"
             );
+            host.spawn(async move {
+                caches.host.sleep(CRASH_AGAIN_AFTER).await;
+                caches.validate_ledger();
+            });
         }
 
         let _ = host.timeout(RENEWAL_LIMIT, mount.client.ready()).await;
         tracing::info!(mountpoint = %mount.mountpoint.display(), "took over the mount");
         mount.session.replay(handover.requests);
-        if handover.is_after_crash {
-            let lull = mount.session.lull();
-            host.spawn(async move {
-                let _ = caches.host.timeout(CRASH_AGAIN_AFTER, lull).await;
-                caches.validate_ledger();
-            });
-        }
         Ok(mount)
     }
 

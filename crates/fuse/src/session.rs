@@ -88,16 +88,6 @@ impl Session {
         self.server.replay(messages);
     }
 
-    /// Ends at a moment when every request that has been read is answered.
-    pub fn lull(&self) -> impl Future<Output = ()> + use<> {
-        let server = self.server.clone();
-        async move {
-            while server.unfinished.get() > 0 {
-                server.filesystem.host().sleep(TURN).await;
-            }
-        }
-    }
-
     async fn read(&mut self, is_parking: bool) -> io::Result<()> {
         let mut turn_began = Instant::now();
         while let Some((message, has_waited)) = self.connection.next().await? {
