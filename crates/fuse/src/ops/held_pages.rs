@@ -57,13 +57,11 @@ impl Drop for Retrieval<'_> {
 impl Filesystem {
     /// Call it with each write-back.
     pub(super) fn note_held_pages(&self, request: &Request, args: &IoIn) {
-        if self.is_retrieval(request) {
+        if self.is_retrieval(request) || !self.caches.features.waits_for_write_backs() {
             return;
         }
-        // An older kernel sends copies, which show no pin. So each counts as held.
-        let shows_pins = self.caches.features.waits_for_write_backs();
-        let held = shows_pins.then(|| self.held_pages_of(request)).flatten();
-        let bytes = args.offset..args.offset + u64::from(args.size);
+        let (bytes, held) =
+            (args.offset..args.offset + u64::from(args.size), self.held_pages_of(request));
         let mut files = self.held_pages.files.borrow_mut();
         let pages = files.entry(request.ino).or_default();
         pages.extract_if(bytes.clone(), |_| true).for_each(drop);
