@@ -40,21 +40,12 @@ struct Server {
     unfinished: Cell<usize>,
     /// Those among them that may wait for a lock, by their unique numbers.
     waiting: RefCell<BTreeMap<u64, Bytes>>,
-    /// A wind-down is taking the last pages that can be stored into.
-    is_yielding: Cell<bool>,
 }
 
 impl Session {
     pub fn new(connection: Connection, filesystem: Rc<Filesystem>, is_read_only: bool) -> Self {
-        let (follower, unfinished, waiting, is_yielding, parked) = Default::default();
-        let server = Rc::new(Server {
-            filesystem,
-            is_read_only,
-            follower,
-            unfinished,
-            waiting,
-            is_yielding,
-        });
+        let (follower, unfinished, waiting, parked) = Default::default();
+        let server = Rc::new(Server { filesystem, is_read_only, follower, unfinished, waiting });
         Self { connection, server, parked }
     }
 

@@ -1,18 +1,12 @@
 //! Restarts that go wrong.
 
-use std::{
-    fs,
-    io::Write,
-    os::unix::fs::FileExt,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-    thread,
-};
+use std::{fs, io::Write, thread};
 
 use crate::{
     LEASE, SOON,
     common::within,
     farm::Farm,
-    frame::{Frame, Mapping, lock, open},
+    frame::{Frame, lock, open},
 };
 
 /// Makes a program that is `baton` but for what the line does first.
@@ -100,19 +94,6 @@ fn a_stand_in_stops_with_its_unit_and_not_after_a_failure() {
     farm.run("sleep 2; mkdir mnt/1/after-reset-failed; baton dev restart . 1");
 }
 
-/// Nothing then stands in, until the result is called. They would wake from a mere stop.
-fn hold_supervisors(farm: &Farm, nodes: &str) -> impl FnOnce() + use<> {
-    let keepers = farm.run(&format!("cat pid/supervisor-{nodes}.pid"));
-    let debug = move |request| {
-        for keeper in keepers.lines().map(|pid| pid.parse::<libc::pid_t>().unwrap()) {
-            // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
-            within(SOON, || (unsafe { libc::ptrace(request, keeper, 0, 0) } == 0).then_some(()));
-        }
-    };
-    [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(&debug);
-    move || debug(libc::PTRACE_DETACH)
-}
-
 #[test]
 fn a_lease_that_runs_out_during_a_restart_fails_writers_only_if_a_lock_was_lost() {
     let farm = Farm::up();
@@ -122,49 +103,26 @@ fn a_lease_that_runs_out_during_a_restart_fails_writers_only_if_a_lock_was_lost(
     lock(&locked, libc::F_OFD_SETLK).unwrap();
     plain.write_all(b"before").unwrap();
 
-    let release = hold_supervisors(&farm, "[02]");
+    // With their supervisors held too, nothing stands in. They would wake from a mere stop.
+    let keepers = farm.run("cat pid/supervisor-[02].pid");
+    let debug = |request| {
+        for keeper in keepers.lines().map(|pid| pid.parse::<libc::pid_t>().unwrap()) {
+            // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
+            within(SOON, || (unsafe { libc::ptrace(request, keeper, 0, 0) } == 0).then_some(()));
+        }
+    };
+    [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(debug);
     [2, 0].into_iter().for_each(|node| farm.end(node, "USR2"));
     let rival = open(&path(1, "locked"));
     within(LEASE + SOON, || lock(&rival, libc::F_OFD_SETLK).ok());
     farm.run("baton evict 2");
     thread::scope(|scope| {
         scope.spawn(|| plain.write_all(b" and after").and_then(|()| plain.sync_all()).unwrap());
-        release();
+        debug(libc::PTRACE_DETACH);
         farm.run("baton dev restart . 0 2");
     });
     assert_eq!(fs::read(path(1, "plain")).unwrap(), b"before and after");
     for file in [&mut locked, &mut guarded] {
         assert_eq!(file.write_all(b"late").unwrap_err().raw_os_error(), Some(libc::EIO));
     }
-}
-
-#[test]
-fn stores_outlast_a_lease_that_runs_out_during_a_restart() {
-    let farm = Farm::up();
-    let [here, there] = [0, 1].map(|node| farm.mount(node).join("canvas"));
-    fs::write(&there, [0; 2]).unwrap();
-    let (file, [has_begun, is_over]) = (open(&here), [false; 2].map(AtomicBool::new));
-    let (last, synced) = thread::scope(|scope| {
-        let painter = scope.spawn(|| {
-            let (canvas, mut colour) = (Mapping::new(&file, libc::PROT_READ | libc::PROT_WRITE), 0);
-            while !is_over.load(SeqCst) {
-                colour = colour % 250 + 1;
-                canvas.set(colour);
-                has_begun.store(true, SeqCst);
-            }
-            (colour, file.sync_all())
-        });
-        within(SOON, || has_begun.load(SeqCst).then_some(()));
-        let release = hold_supervisors(&farm, "0");
-        farm.end(0, "USR2");
-        is_over.store(true, SeqCst);
-        farm.run("baton evict 0 -c conf/1");
-        let other = open(&there);
-        other.write_all_at(b"!", 1).and_then(|()| other.sync_all()).unwrap();
-        release();
-        farm.run("baton dev restart . 0");
-        painter.join().unwrap()
-    });
-    synced.unwrap();
-    assert_eq!(fs::read(&there).unwrap(), [last, b'!']);
 }

@@ -50,7 +50,7 @@ impl Mapping {
         unsafe { self.0.read_volatile() }
     }
 
-    pub fn set(&self, byte: u8) {
+    fn set(&self, byte: u8) {
         // SAFETY: as above, and it is only called on a writable mapping.
         unsafe { self.0.write_volatile(byte) }
     }

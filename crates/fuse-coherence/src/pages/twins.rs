@@ -231,10 +231,6 @@ impl Caches {
         (self.twins.borrow().files.get(&ino).map_or(0, BTreeMap::len) * page_len()) as u64
     }
 
-    pub fn files_with_storable_pages(&self) -> Vec<Ino> {
-        self.twins.borrow().files.keys().copied().collect()
-    }
-
     /// Their offsets.
     pub fn storable_pages(&self, ino: Ino) -> Vec<u64> {
         self.twins.borrow().files.get(&ino).into_iter().flat_map(BTreeMap::keys).copied().collect()

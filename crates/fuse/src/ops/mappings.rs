@@ -96,16 +96,6 @@ impl Filesystem {
         excluded.await
     }
 
-    /// Saves and drops the pages that can be stored into, and waits for no other.
-    pub async fn yield_filled_pages(&self) {
-        let page = rustix::param::page_size() as u64;
-        for ino in self.caches.files_with_storable_pages() {
-            for run in self.caches.storable_pages(ino).chunk_by(|a, b| a + page == *b) {
-                self.caches.clone().yield_pages(ino, run[0]..run[run.len() - 1] + page).await;
-            }
-        }
-    }
-
     async fn until(&self, holds: impl Fn() -> bool) {
         while !holds() {
             self.host().sleep(LOOK_EVERY).await;

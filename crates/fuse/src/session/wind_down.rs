@@ -29,8 +29,6 @@ const STUCK_BEHIND_HELPERS: Duration = Duration::from_secs(1);
 const STUCK: Duration = Duration::from_secs(3);
 /// The same while the calls under way are getting on.
 const PARKED_AT_MOST: Duration = Duration::from_secs(12);
-/// How often the pages are yielded that programs have had filled again meanwhile.
-const LAST_YIELDS: usize = 3;
 
 impl Session {
     /// After `Ok`, and until the next await, the kernel has no lifetimes, every write is saved, and
@@ -55,21 +53,14 @@ impl Session {
             Either::Right(_) => return too_long("the kernel has not dropped its caches"),
         }
         let [mut parked_at, mut sifted_at, mut moved_at] = [host.now(); 3];
-        let (mut unfinished, mut last_yields) = (0, 0);
+        let mut unfinished = 0;
         self.server.take_from_gate(Some(0));
         tracing::debug!("the kernel caches nothing; new calls now wait");
         loop {
             if let Either::Left(ended) = race(self.read(true), host.sleep(LOOK_EVERY)).await {
                 return unmounted(ended);
             }
-            let Some(obstacle) = self.obstacle() else {
-                if last_yields == LAST_YIELDS || !filesystem.caches().may_dirty_over(0) {
-                    return Ok(());
-                }
-                self.server.yield_refilled_pages();
-                (last_yields, moved_at) = (last_yields + 1, host.now());
-                continue;
-            };
+            let Some(obstacle) = self.obstacle() else { return Ok(()) };
             if deadline.has_passed(host.now(), saved) {
                 return too_long(obstacle);
             }
@@ -88,10 +79,7 @@ impl Session {
                 self.server.replay(std::mem::take(&mut self.parked));
                 self.server.take_from_gate(Some(1));
                 [parked_at, moved_at] = [host.now(); 2];
-            } else if is_needed
-                && !self.server.is_yielding.get()
-                && host.now() - sifted_at > PARKED_BRIEFLY
-            {
+            } else if is_needed && host.now() - sifted_at > PARKED_BRIEFLY {
                 self.clear_the_way();
                 sifted_at = host.now();
             }
@@ -120,7 +108,7 @@ impl Session {
             || !filesystem.gatekeeper.iter().all(Gatekeeper::is_idle)
         {
             Some("some calls have not finished")
-        } else if filesystem.caches().has_helpers_at_work() || self.server.is_yielding.get() {
+        } else if filesystem.caches().has_helpers_at_work() {
             Some("the kernel is still busy")
         } else {
             (!filesystem.barriers.dismiss()).then_some("the holder of barriers has not ended")
@@ -141,17 +129,6 @@ impl Session {
 }
 
 impl Server {
-    /// Their stores would be lost if the lease ended before the next daemon came. The purge touches no other
-    /// page, so reads can stay parked.
-    fn yield_refilled_pages(self: &std::rc::Rc<Self>) {
-        let server = self.clone();
-        self.is_yielding.set(true);
-        self.filesystem.host().spawn(async move {
-            server.filesystem.yield_filled_pages().await;
-            server.is_yielding.set(false);
-        });
-    }
-
     fn take_from_gate(&self, rounds: Option<usize>) {
         self.filesystem.gatekeeper.iter().for_each(|keeper| keeper.take_only(rounds));
     }
@@ -183,8 +160,7 @@ impl Server {
             Op::Forget(_) | Op::Release { .. } => true,
             Op::Read(io) => {
                 io.io_flags & flag::READ_LOCK_OWNER == 0
-                    && (is_purging() && !self.is_yielding.get()
-                        || self.filesystem.is_fetching_record())
+                    && (is_purging() || self.filesystem.is_fetching_record())
             }
             Op::Write(..) if self.filesystem.is_retrieval(request) => true,
             Op::Write(io, _) if self.filesystem.may_continue_a_call(request, io) => true,
