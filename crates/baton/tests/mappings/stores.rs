@@ -20,7 +20,7 @@ use rustix::{
 
 use crate::{
     Mapping, PATIENT,
-    common::{Cluster, http_get, within},
+    common::{Cluster, SHARD_REQUESTS, http_get, rise_of, within},
     signal, truncate, updater, word_at, writer,
 };
 
@@ -180,6 +180,36 @@ fn saving_the_stores_of_a_closed_file_shows_no_open() {
         assert_eq!(fs::read(path(2)).unwrap()[place], value as u8);
     }
     assert_eq!(rustix::io::read(&watcher, &mut [0; 256]), Err(rustix::io::Errno::AGAIN));
+}
+
+#[test]
+fn saving_one_store_of_a_closed_file_leaves_the_holes_that_were_only_read() {
+    const LEN: usize = 16 << 20;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    File::create(path(0)).unwrap().set_len(LEN as u64).unwrap();
+    let mapping = Mapping::to_write(&updater(&path(0)), LEN);
+    assert!((0..LEN).step_by(PAGE).all(|place| mapping.load(place) == 0));
+    mapping.store(0, 7);
+    File::open(path(1)).unwrap().sync_all().unwrap();
+    assert_eq!(word_at(&path(2), 0), 7);
+    drop(mapping);
+    let taken = fs::metadata(path(2)).unwrap().blocks() * 512;
+    assert!(taken < LEN as u64 / 4, "{taken} bytes");
+}
+
+#[test]
+fn saving_the_stores_of_a_closed_file_takes_no_commit_for_each_page() {
+    const PAGES: usize = 4096;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), vec![1; PAGES * PAGE]).unwrap();
+    let mapping = Mapping::to_write(&updater(&path(0)), PAGES * PAGE);
+    (0..PAGES * PAGE).step_by(8).for_each(|place| mapping.store(place, u64::MAX));
+    let save = || File::open(path(1)).unwrap().sync_all().unwrap();
+    let requests = rise_of(&cluster, SHARD_REQUESTS, save);
+    assert!(fs::read(path(2)).unwrap() == vec![0xff; PAGES * PAGE]);
+    assert!(requests < PAGES as u64 / 2, "{requests} requests");
 }
 
 #[test]

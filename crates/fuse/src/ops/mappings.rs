@@ -46,6 +46,11 @@ impl Filesystem {
         };
         self.amend_cached_write(ino, args.offset, &mut twins, &data);
         let is_after_loss = self.caches.at_loss(ino).is_some() && twins != data;
+        // A retrieval brings clean pages too, whose holes must stay. And its caller commits them all at once.
+        let is_retrieval = self.is_retrieval(request);
+        if is_retrieval && twins == data {
+            return self.answer(request, &abi::SizeOut { size: args.size, padding: 0 });
+        }
         let patch = self.client.patch(Handle(args.handle), args.offset, &twins, data);
         self.caches.with_inode(ino, |inode| inode.write_backs += 1);
         let saved = self.caches.transfer(ino, patch).await;
@@ -58,7 +63,9 @@ impl Filesystem {
         if is_after_loss {
             Box::pin(self.clear_for_stores(ino)).await;
         }
-        if self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true) {
+        if !is_retrieval
+            && self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true)
+        {
             // A write-back is all that `munmap` waits for. But the supervisor's purge may be waiting too.
             Box::pin(race(self.until(|| !self.client.is_renewing()), self.publish(ino))).await;
         }
