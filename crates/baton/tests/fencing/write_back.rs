@@ -68,21 +68,28 @@ fn a_close_that_is_given_such_a_failure_still_ends_its_callers_locks() {
     lock(&open(&there), libc::F_SETLK, libc::F_WRLCK).unwrap();
 }
 
+/// Gives a store whose write-back will be refused, since the file's lock has gone with the lease.
+fn doomed_page(farm: &Farm, path: &Path) -> (File, Mapping) {
+    let (file, mapping) = dirty_page(path);
+    lock(&file, libc::F_OFD_SETLK, libc::F_WRLCK).unwrap();
+    mapping.store(b"bad").unwrap();
+    farm.run("baton dev isolate . 0; baton evict 0 -c conf/1; baton dev heal .");
+    within(SOON, || farm.log(0).contains("the lease ran out").then_some(()));
+    await_service(farm);
+    (file, mapping)
+}
+
 #[test]
-fn sync_file_range_reports_a_store_that_an_outage_has_lost() {
+fn sync_file_range_reports_a_store_that_has_been_lost() {
     let farm = Farm::up();
     let [here, there] = [0, 1].map(|node| farm.mount(node).join("canvas"));
-    let (file, _mapping) = dirty_page(&here);
-    farm.run("baton dev pause . 2 3 4");
+    let (file, _mapping) = doomed_page(&farm, &here);
     let all = libc::SYNC_FILE_RANGE_WAIT_BEFORE
         | libc::SYNC_FILE_RANGE_WRITE
         | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     // SAFETY: it takes only numbers.
     let is_written = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, all) } == 0;
-    farm.run("baton dev resume . 2 3 4");
-    await_service(&farm);
-    let _saves_what_was_buffered = file.sync_all();
-    assert!(!is_written || within(SOON, || fs::read(&there).ok()) == b"new");
+    assert!(!is_written || within(SOON, || fs::read(&there).ok()) == b"bad");
 }
 
 #[test]
