@@ -19,3 +19,6 @@ whose answer is served as a write-back (`ops/held_pages.rs`). It comes through t
 ## What is left
 
 Before Linux 6.16 a write-back carries copies of the pages, so no pin shows, and an older copy could overtake a fetched page. The test is expected to fail there.
+
+"Try retrieving every written-back page at each sync before Linux 6.16" counted each such page as held. On 6.1 the test's `msync` then saved the page, and its `close` still did not: there a `close` purges, so nothing is left to fetch.
+It was removed. No later write-back can clear a page of suspicion, so every `fsync` would fetch all that a mapping had ever saved, and the overtaking would remain.

@@ -41,7 +41,7 @@ A descriptor of the daemon's own from the start would keep programs from getting
 
 ## What is left
 
-- On 7.3, `sync` with no file only wakes the flusher of a FUSE mount (`SB_I_NO_DATA_INTEGRITY`). That now starts the commit. It does wait for block devices, so a dirty page of a loop device over a hidden file might hold it. That has not been tried.
+- On 7.3, `sync` with no file only wakes the flusher of a FUSE mount (`SB_I_NO_DATA_INTEGRITY`). That now starts the commit. [Making it wait](bug-l1-a-bell-for-sync.md) was tried, and removed.
 - No barrier is up during a reload, or beside over 4 MiB of such pages under a memory limit of cgroup v1, where [it got jobs killed](bug-l1-syncfs-saves-nothing.md). No write is buffered then, but stores are missed.
 - A fault waits only a second for its barrier. If the holder takes longer, stores are missed until that is up.
 - The flusher may [end a call before it comes to the tripwire](bug-l1-syncfs-with-no-sure-barrier.md#what-is-left).

@@ -239,6 +239,12 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [jobs-2 and jobs-8](bug-jobs-2-a-lost-lock-shut-the-whole-gate.md): one job's lost lock gave other programs errors
 - [jobs-4 and jobs-6](bug-jobs-4-when-a-push-is-given-up.md): pushes were given up too early, and too late
 - [K3](bug-k3-waiting-for-a-readers-lease.md): waiting a whole lease for a node that has the file open (tried, and removed)
+- [artists-1 and artists-2](bug-artists-1-retrievals-filled-holes.md): saving a closed file's stores filled its holes, and took a commit for each page
+- [A crash failed the reads that waited at the gate](bug-a-crash-failed-reads-at-the-gate.md)
+- [Crash+](bug-crash-a-second-crash.md): a second crash within 10 s ends the mount (tried, and removed)
+- [A reader kept other nodes from buffering](bug-a-reader-stopped-buffering.md)
+- [Stores are lost at a restart that outlasts the lease](bug-stores-at-a-long-restart.md) (tried, and removed)
+- [A reload back to 0.3.0 left a zombie sentry](bug-a-zombie-sentry.md)
 - [K4+a](bug-k4-msync-missed-a-page-that-was-yet-to-be-dirtied.md): `msync` missed a page that a disk had filled
 - [K4+b](bug-k4-waiting-for-pins-before-a-yield.md): a purge still loses direct I/O into a mapping (open)
 - [K8, reloads-3](bug-k8-a-move-was-answered-by-an-old-clock.md): a move was answered by the clock of the one before
@@ -255,6 +261,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [keeper-7](bug-keeper-7-a-size-that-never-reached-the-disk.md): a node trusted a size that never reached the disk
 - [keeper-9](bug-keeper-9-an-unreadable-log-was-never-rebuilt.md): a log that could not be read was never rebuilt
 - [L1+a](bug-l1-a-tripwire-for-syncfs.md): `syncfs` missed stores, and saved nothing before Linux 6.16 (partly open)
+- [L1+a](bug-l1-a-bell-for-sync.md): plain `sync` does not wait (tried, and removed)
 - [L1+b](bug-l1-syncfs-with-no-sure-barrier.md): `syncfs` with no sure barrier (partly open)
 - [ledger-1](bug-ledger-1-a-purge-had-no-way-round-a-cut.md): one cut link hung `msync` on other nodes
 - [ledger-2](bug-ledger-2-snapshots-beside-a-cut-link.md): one cut link makes snapshots unreadable on a node

@@ -29,7 +29,7 @@ A reviewer of 0.3.0's design (a model) listed these. This is the state of each, 
 | Failed looks in both censuses, and at callers with replies in hand | [Mended](bug-n1-x8-timers-stood-for-proof.md): the thread stays a suspect. |
 | `is_renaming`, `is_changing_name` | Mended: a running thread is "cannot tell". A claim is still dropped after three such looks. |
 | `working_directories` | Mended: after a failed scan, any directory may be one. This has no test, since a draft met the loop in `suspects`. |
-| `mapped_files`, and `end_pages` for a dead mount | **Holds.** A list that cannot be read, or a search that is cut short, counts as no mapper. |
+| `mapped_files`, and `end_pages` for a dead mount | **Holds.** A list that cannot be read, or a search that is cut short, counts as no mapper. The first also goes for the search for a lost lock's mappers. |
 | A push that fails, or that a mount is too late for | **Holds.** The change stands, so its call cannot fail. These are [K8 and P7c](bug-k8-p7c-refusing-and-waiting.md), as is `push_owner`. |
 | `push_place`, `follow`, `check_walk` | **Holds** behind a kept lock: [K8](bug-k8-dot-dot-is-the-old-parent.md#what-no-daemon-can-mend-a-lock-that-is-kept). |
 | `follow_ancestors` | [Mended](bug-n11-a-former-ancestor-refused-a-rename.md): the shard decides. |

@@ -209,7 +209,7 @@ fn saving_the_stores_of_a_closed_file_takes_no_commit_for_each_page() {
     let save = || File::open(path(1)).unwrap().sync_all().unwrap();
     let requests = rise_of(&cluster, SHARD_REQUESTS, save);
     assert!(fs::read(path(2)).unwrap() == vec![0xff; PAGES * PAGE]);
-    assert!(requests < PAGES as u64 / 2, "{requests} requests");
+    assert!(requests < PAGES as u64 / 4, "{requests} requests");
 }
 
 #[test]

@@ -1,6 +1,12 @@
 //! Restarts that go wrong.
 
-use std::{fs, io::Write, thread};
+use std::{
+    fs,
+    io::{Read, Write},
+    os::unix::fs::FileExt,
+    process::{Command, Stdio},
+    thread,
+};
 
 use crate::{
     LEASE, SOON,
@@ -94,6 +100,19 @@ fn a_stand_in_stops_with_its_unit_and_not_after_a_failure() {
     farm.run("sleep 2; mkdir mnt/1/after-reset-failed; baton dev restart . 1");
 }
 
+/// Nothing then stands in, until the result is called. They would wake from a mere stop.
+fn hold_supervisors(farm: &Farm, nodes: &str) -> impl FnOnce() + use<> {
+    let keepers = farm.run(&format!("cat pid/supervisor-{nodes}.pid"));
+    let debug = move |request| {
+        for keeper in keepers.lines().map(|pid| pid.parse::<libc::pid_t>().unwrap()) {
+            // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
+            within(SOON, || (unsafe { libc::ptrace(request, keeper, 0, 0) } == 0).then_some(()));
+        }
+    };
+    [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(&debug);
+    move || debug(libc::PTRACE_DETACH)
+}
+
 #[test]
 fn a_lease_that_runs_out_during_a_restart_fails_writers_only_if_a_lock_was_lost() {
     let farm = Farm::up();
@@ -103,26 +122,49 @@ fn a_lease_that_runs_out_during_a_restart_fails_writers_only_if_a_lock_was_lost(
     lock(&locked, libc::F_OFD_SETLK).unwrap();
     plain.write_all(b"before").unwrap();
 
-    // With their supervisors held too, nothing stands in. They would wake from a mere stop.
-    let keepers = farm.run("cat pid/supervisor-[02].pid");
-    let debug = |request| {
-        for keeper in keepers.lines().map(|pid| pid.parse::<libc::pid_t>().unwrap()) {
-            // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
-            within(SOON, || (unsafe { libc::ptrace(request, keeper, 0, 0) } == 0).then_some(()));
-        }
-    };
-    [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(debug);
+    let release = hold_supervisors(&farm, "[02]");
     [2, 0].into_iter().for_each(|node| farm.end(node, "USR2"));
     let rival = open(&path(1, "locked"));
     within(LEASE + SOON, || lock(&rival, libc::F_OFD_SETLK).ok());
     farm.run("baton evict 2");
     thread::scope(|scope| {
         scope.spawn(|| plain.write_all(b" and after").and_then(|()| plain.sync_all()).unwrap());
-        debug(libc::PTRACE_DETACH);
+        release();
         farm.run("baton dev restart . 0 2");
     });
     assert_eq!(fs::read(path(1, "plain")).unwrap(), b"before and after");
     for file in [&mut locked, &mut guarded] {
         assert_eq!(file.write_all(b"late").unwrap_err().raw_os_error(), Some(libc::EIO));
     }
+}
+
+/// It stores until its input ends. A thread of ours would hold up our other mappings while its fault waited.
+const PAINTER: &str = "
+import mmap, os, random, select, sys
+fd = os.open(sys.argv[1], os.O_RDWR)
+canvas = mmap.mmap(fd, 0)
+canvas[0] = 1
+os.write(1, b'!')
+while not select.select([0], [], [], 0)[0]:
+    canvas[random.randrange(64) * 4096] = random.randrange(256)
+os.fsync(fd)
+";
+
+#[test]
+fn stores_outlast_a_lease_that_runs_out_during_a_restart() {
+    let farm = Farm::up();
+    let [here, there] = [0, 1].map(|node| farm.mount(node).join("canvas"));
+    fs::write(&there, vec![0; 64 * 4096]).unwrap();
+    let mut painter = Command::new("python3");
+    painter.args(["-c", PAINTER]).arg(here).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut painter = painter.spawn().unwrap();
+    painter.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let release = hold_supervisors(&farm, "0");
+    farm.end(0, "USR2");
+    drop(painter.stdin.take());
+    farm.run("baton evict 0 -c conf/1");
+    open(&there).write_all_at(b"!", 1).unwrap();
+    release();
+    farm.run("baton dev restart . 0");
+    assert!(painter.wait().unwrap().success());
 }
