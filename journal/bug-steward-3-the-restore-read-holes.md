@@ -15,5 +15,5 @@
 ## What is left
 
 The steps for [restoring what was lost](../docs/runbook.md#restoring-what-was-lost) still use `rsync` alone, so they read the holes of a sparse file that is among the lost (`restoring_a_ruined_file_reads_none_of_its_holes`).
-Two cures were thought through, and neither was built. `tar` straight into the tree leaves half a file if it is interrupted, which the next run would keep.
+The tester reported that as steward-8. Two cures were thought through, and neither was built. `tar` straight into the tree leaves half a file if it is interrupted, which the next run would keep.
 `tar` into a directory apart, and then `--link-dest`, as the backup does, cannot link across a quota's edge, and does not go with the `-I` that a damaged file needs.

@@ -316,6 +316,11 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [steward-1](bug-steward-1-the-vault-read-an-old-copys-holes.md): a sparse file that had become small failed every backup
 - [steward-2](bug-steward-2-a-file-too-long-for-the-vault.md): a file that was too long for the vault failed every backup
 - [steward-3](bug-steward-3-the-restore-read-holes.md): restoring the backup read every hole
+- [steward-4](bug-steward-4-one-odd-file-held-up-the-backup.md): one file that rsync could not copy held up the rest of the backup
+- [steward-5](bug-steward-5-the-restore-opened-private-directories.md): the restore opened private directories for a while
+- [steward-6](bug-steward-6-a-restored-directory-shut-its-group-out.md): a restored sticky directory shut its group out
+- [steward-7](bug-steward-7-the-mirror-kept-what-an-archived-file-replaced.md): the mirror kept what an archived file had replaced
+- [steward-9](bug-steward-9-links-across-a-quotas-edge-failed-a-restore.md): hard links across a quota's edge failed the restore of lost files
 - [stores-1, shards-6](bug-stores-1-maintenance-blocked-saves.md): nodes in maintenance were never given a trio
 - [stores-2](bug-stores-2-a-slow-disk-alone-in-its-rack.md): one slow disk that is alone in its rack gives other nodes' writes `EIO`
 - [stores-3](bug-stores-3-rot-on-a-full-disk.md): rot on a full disk is never mended

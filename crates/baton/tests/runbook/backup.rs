@@ -81,18 +81,56 @@ fn a_file_that_is_too_long_for_the_vault_is_archived_and_restored_and_holds_up_n
     // This limit, of 4 GiB, stands for that of the vault's file system.
     studio.sh(r#"export TREE THEN BACKUP LAST
         sed -i '2i trap "" XFSZ; ulimit -f 8388608' rsh
-        echo small > tree/vast; bash nightly
+        mkdir tree/vast; touch tree/vast/deleted; bash nightly; rm -r tree/vast
         echo end | dd of=tree/vast bs=1 seek=1T status=none
         for gone in top latest pipe; do
             rm tree/$gone; echo $gone | dd of=tree/cache bs=1 seek=200M status=none
             [ $gone != pipe ] || rm last
             refused 'The mirror lacks' bash nightly
-            cmp tree/cache vault/cache; test -z "$(find vault -maxdepth 1 -name $gone)"; test -s last
+            test ! -e vault/vast; cmp tree/cache vault/cache; test -z "$(find vault -maxdepth 1 -name $gone)"; test -s last
         done
         find tree/ -mindepth 1 -delete; bash restore
         test $(tail -c 4 tree/vast) = end; cmp tree/cache vault/cache
         rm tree/vast; bash nightly
         find tree/ -mindepth 1 -delete; bash restore; test ! -e tree/vast"#);
+}
+
+#[test]
+fn a_file_that_rsync_cannot_copy_is_reported_and_holds_up_no_other() {
+    let studio = Studio::up(5);
+    write_scripts(&studio);
+    // This vault refuses one file, as one on ext4 refuses a large extended attribute.
+    studio.sh(r#"export THEN BACKUP LAST
+        bash nightly; mkdir vault/odd; mount -rt tmpfs odd vault/odd; trap 'umount vault/odd' EXIT
+        mkdir tree/odd; echo new > tree/odd/frame
+        for night in one two; do
+            echo $night | dd of=tree/cache bs=1 seek=200M status=none
+            refused 'odd' bash nightly; cmp tree/cache vault/cache
+        done
+        test $(tail -c 4 before-backup-*/cache) = one"#);
+}
+
+#[test]
+fn a_path_of_too_many_levels_is_archived_and_reported() {
+    let studio = Studio::up(5);
+    write_scripts(&studio);
+    studio.sh(r#"export THEN BACKUP LAST
+        deep=$(printf 'd/%.0s' $(seq 1100)); mkdir -p tree/$deep; echo deep > tree/${deep}frame
+        refused 'The mirror lacks' bash nightly; test -s last
+        test $(tar -xOf vault.deep.tar) = deep"#);
+}
+
+#[test]
+fn a_restore_opens_no_private_directory_and_shuts_no_group_out() {
+    let studio = Studio::up(5);
+    write_scripts(&studio);
+    studio.sh(r#"export TREE THEN BACKUP LAST
+        mkdir -m 700 tree/private; echo secret > tree/private/image; truncate -s 1G tree/private/image
+        mkdir -m 3770 tree/frames; setfacl -m u:77:rwx tree/frames; getfacl -c tree/frames > rights
+        bash nightly; find tree/ -mindepth 1 -delete
+        tar() { command tar "$@" && { [[ $* != *-xC* ]] || stat -c %a tree/private >> modes; }; }; export -f tar
+        bash restore
+        test "$(sort -u modes)" = 700; getfacl -c tree/frames | diff rights -"#);
 }
 
 /// Makes a path of over 4,096 bytes, after one good night.

@@ -83,6 +83,18 @@ impl Studio {
     }
 }
 
+#[test]
+fn a_ruined_file_is_restored_on_both_sides_of_a_quotas_edge() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir start tree/{a,b}; head -c 70000 /dev/urandom > start/image
+        cp start/image tree/a; ln tree/a/image tree/b
+        for dir in a b; do baton quota set /$dir --bytes 1G; done");
+    studio.back_up();
+    studio.ruin("start");
+    assert_eq!(studio.restore(), "");
+    studio.sh("for dir in a b; do cmp start/image tree/$dir/image; done");
+}
+
 /// An open bug: these steps copy with rsync alone.
 #[test]
 fn restoring_a_ruined_file_reads_none_of_its_holes() {
