@@ -217,7 +217,10 @@ impl Leader {
     }
 
     fn audience(&self, ino: Ino, what: &Lasting) -> Vec<NodeId> {
-        let openers = matches!(what, Lasting::Renamed(_)).then(|| self.openers(ino)).flatten();
+        // An `O_PATH` descriptor makes no watcher. Of an old file, only those are known.
+        let is_old = !self.acquaintances.borrow().others.knows_all_of(ino);
+        let is_for_openers = is_old && matches!(what, Lasting::Renamed(_));
+        let openers = is_for_openers.then(|| self.openers(ino)).flatten();
         let (known, map) = (self.acquaintances.borrow(), self.map.get());
         // The notice of a directory that has gone must still be settled.
         let met = known.meetings(self.records().inode(ino).map_or(Kind::Dir, |it| it.attr.kind));
