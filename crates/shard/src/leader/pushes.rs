@@ -204,6 +204,7 @@ impl Leader {
                 news.entry(node).or_default().push((ino, what.clone()));
             }
         }
+        let is_roll_call = what == Lasting::Place;
         let start = |(node, list)| {
             let (leader, (done, is_done)) = (self.clone(), oneshot::channel());
             // It goes on for a mount that is no longer waited for.
@@ -211,7 +212,7 @@ impl Leader {
                 leader.push_to(node, Push(list)).await;
                 done.send(())
             });
-            race(is_done, self.until_unresponsive(node))
+            race(is_done, self.until_let_off(node, is_roll_call))
         };
         join_all(news.into_iter().map(start)).await;
     }
@@ -230,6 +231,15 @@ impl Leader {
             .map(|(node, _)| *node)
             .filter(|node| met.may_have(ino, *node) && cares(node))
             .collect()
+    }
+
+    async fn until_let_off(&self, node: NodeId, is_roll_call: bool) {
+        self.until_unresponsive(node).await;
+        self.map.changed().until(|| !is_roll_call || !self.has_lease(node)).await;
+    }
+
+    fn has_lease(&self, node: NodeId) -> bool {
+        self.map.get().sessions.get(&node).is_some_and(|it| it.incarnation > it.expired_through)
     }
 
     /// Ends once the mount answers nothing, and the council is sure that it is out of touch.
@@ -259,7 +269,11 @@ impl Leader {
         let began = self.host().now();
         let (mut silences, mut heard) = (0, began);
         // Attempts fail at once while a mount is reloading.
-        while silences < SILENT_ATTEMPTS || self.host().now() - heard < WINDOW {
+        let is_roll_call = push.0.iter().all(|(_, what)| *what == Lasting::Place);
+        while silences < SILENT_ATTEMPTS
+            || self.host().now() - heard < WINDOW
+            || is_roll_call && self.has_lease(node)
+        {
             let Some(is_done) = self.routes.call(node, &push).await else {
                 silences += 1;
                 self.host().sleep(RETRY).await;
