@@ -177,7 +177,7 @@ impl Client {
         match answer.outcome.clone()? {
             Detail::Renamed { moved, other } => {
                 let view = answer.facts.views.iter().find(|it| it.attr.ino == moved.ino);
-                let is_watched = view.is_none_or(|it| !it.is_private);
+                let is_watched = view.is_none_or(|it| it.is_watched && !it.is_private);
                 Ok(Renamed { moved, other, is_watched })
             }
             _ => Err(unexpected(&answer)),

@@ -168,16 +168,6 @@ impl Caches {
         inos
     }
 
-    /// A copy is cut to the kernel's size before it can be made to wait. So that is put beyond the end for as
-    /// long as a reload lasts. Drop the files' pages first, since the last is padded.
-    pub fn overstate_sizes(&self) {
-        for (ino, inode) in self.inodes.borrow_mut().iter_mut() {
-            if inode.readers > 0 && inode.readers == inode.handles && inode.storers == 0 {
-                self.device.raise_size(*ino, inode.overstate());
-            }
-        }
-    }
-
     /// Mapped pages would stay readable after the unmount, and `sendfile` would go on reporting the last
     /// end that it knew. True if neither is left. It calls `tell` after each step.
     pub async fn purge_last_pages(self: &Rc<Self>, tell: impl Fn()) -> bool {

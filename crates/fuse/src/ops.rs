@@ -234,10 +234,6 @@ impl Filesystem {
         self.caches.renewer.is_thread(request.pid) || self.caches.door.errand(request.pid).is_some()
     }
 
-    pub fn purge_open_files(&self) {
-        self.caches.purge_open_files(|_, _| true);
-    }
-
     pub fn start_upkeep(self: &Rc<Self>) -> Task {
         let (filesystem, caches) = (self.clone(), self.caches.clone());
         // The first walk to the door needs the root's lock, so take it while nobody else wants it.

@@ -255,13 +255,6 @@ impl Inode {
         (self.floor, self.ceiling) == (size, size)
     }
 
-    pub fn overstate(&mut self) -> u64 {
-        self.ceiling += 1 << 30;
-        self.floor = self.ceiling;
-        self.resizes += 1;
-        self.ceiling
-    }
-
     pub fn least_size(&self) -> u64 {
         self.floor
     }

@@ -32,7 +32,7 @@ impl Caches {
     /// Whether a program may have the file open by this name.
     pub fn is_open_as(&self, ino: Ino, (dir, name): &(Ino, Name)) -> bool {
         let place = (self.own_node(*dir), name);
-        self.with_inode(ino, |it| it.own_lookups > 0 && it.aliases.may_have(place)) == Some(true)
+        self.with_inode(ino, |it| it.handles > 0 && it.aliases.may_have(place)) == Some(true)
     }
 
     /// It must be run to its end, and for one rename of a file at a time.

@@ -168,15 +168,6 @@ impl Filesystem {
                 let _the_link_need_not_fail = Box::pin(self.client.await_rivals(found.ino)).await;
                 return Box::pin(self.find(request, name, false)).await;
             }
-            // A spare id would cost the file its path, and a writer that answers is not dead.
-            let may_wait = may_wait
-                && !(stack.as_ref().is_some_and(Stack::is_in_rename)
-                    && !self.has_stalled(|it| it == found.ino)
-                    && Box::pin(
-                        self.host().timeout(STEP_LIMIT, self.client.await_rivals(found.ino)),
-                    )
-                    .await
-                    .is_ok_and(|it| it.is_ok()));
             let is_in_doubt = || self.caches.may_find_twice(request, name, &found);
             let is_no_rename = stack.is_none()
                 && is_in_doubt()

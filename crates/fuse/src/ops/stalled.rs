@@ -44,7 +44,7 @@ impl Filesystem {
         Some(Locker(&self.lockers, key))
     }
 
-    pub(super) fn has_stalled(&self, such: impl Fn(Ino) -> bool) -> bool {
+    fn has_stalled(&self, such: impl Fn(Ino) -> bool) -> bool {
         let lockers = self.lockers.0.borrow();
         let mut old = lockers.iter().take_while(|it| self.host().now() - it.0.0 >= STALLED_AFTER);
         let is_file = |ino| self.caches.with_inode(ino, |it| it.told().kind) == Some(Kind::File);

@@ -16,7 +16,7 @@ use baton_wire::{
     Ino,
     fs::{Name, RenameMode},
     timing::PUSH_LIMIT,
-    token::{Lasting, RANK_SHIFT},
+    token::RANK_SHIFT,
 };
 
 use super::{Filesystem, notices::Given};
@@ -120,10 +120,6 @@ impl Filesystem {
             given.claim = claim.map(|(claim, _)| Box::new(claim));
             return Some(given);
         }
-        // A mount that does not answer is waited for in the second walk, which has no locks.
-        for (dir, _) in moves {
-            self.host().timeout(YIELD_LIMIT, self.client.push(*dir, Lasting::Place)).await.ok()?;
-        }
         let (end, mut given) = (self.host().now() + YIELD_LIMIT, None);
         while self.caches.first_rival(|ino| self.caches.keeps_id(ino)).is_none() {
             if self.first_claim().is_some() && stack::is_visible() {
@@ -184,11 +180,6 @@ impl Filesystem {
     async fn claim_turn(&self, thread: u32, names: Option<[(Ino, Name); 2]>) {
         let (turns, host, rank) = (self.turns.clone(), self.host().clone(), self.rank());
         turns.end(thread);
-        if let Some([(parent, name), _]) = &names
-            && let Ok(Some(source)) = self.entry_at(*parent, name).await
-        {
-            self.client.push(source.ino, Lasting::Place).await;
-        }
         let Ok(claim) = host.timeout(CLAIM_LIMIT, self.outwait_rivals(rank)).await else { return };
         turns.0.borrow_mut().insert(thread, Turn { names, claim: Some((claim, rank)) });
         let caches = self.caches.clone();

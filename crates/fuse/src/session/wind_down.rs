@@ -53,21 +53,14 @@ impl Session {
             Either::Right(_) => return too_long("the kernel has not dropped its caches"),
         }
         let [mut parked_at, mut sifted_at, mut moved_at] = [host.now(); 3];
-        let (mut unfinished, mut is_purged) = (0, false);
+        let mut unfinished = 0;
         self.server.take_from_gate(Some(0));
         tracing::debug!("the kernel caches nothing; new calls now wait");
         loop {
             if let Either::Left(ended) = race(self.read(true), host.sleep(LOOK_EVERY)).await {
                 return unmounted(ended);
             }
-            let Some(obstacle) = self.obstacle() else {
-                if std::mem::replace(&mut is_purged, true) {
-                    filesystem.caches().overstate_sizes();
-                    return Ok(());
-                }
-                filesystem.purge_open_files();
-                continue;
-            };
+            let Some(obstacle) = self.obstacle() else { return Ok(()) };
             if deadline.has_passed(host.now(), saved) {
                 return too_long(obstacle);
             }

@@ -204,7 +204,6 @@ impl Leader {
                 news.entry(node).or_default().push((ino, what.clone()));
             }
         }
-        let is_roll_call = what == Lasting::Place;
         let start = |(node, list)| {
             let (leader, (done, is_done)) = (self.clone(), oneshot::channel());
             // It goes on for a mount that is no longer waited for.
@@ -212,16 +211,13 @@ impl Leader {
                 leader.push_to(node, Push(list)).await;
                 done.send(())
             });
-            race(is_done, self.until_let_off(node, is_roll_call))
+            race(is_done, self.until_unresponsive(node))
         };
         join_all(news.into_iter().map(start)).await;
     }
 
     fn audience(&self, ino: Ino, what: &Lasting) -> Vec<NodeId> {
-        // An `O_PATH` descriptor makes no watcher. Of an old file, only those are known.
-        let is_old = !self.acquaintances.borrow().others.knows_all_of(ino);
-        let is_for_openers = is_old && matches!(what, Lasting::Renamed(_));
-        let openers = is_for_openers.then(|| self.openers(ino)).flatten();
+        let openers = matches!(what, Lasting::Renamed(_)).then(|| self.openers(ino)).flatten();
         let (known, map) = (self.acquaintances.borrow(), self.map.get());
         // The notice of a directory that has gone must still be settled.
         let met = known.meetings(self.records().inode(ino).map_or(Kind::Dir, |it| it.attr.kind));
@@ -231,15 +227,6 @@ impl Leader {
             .map(|(node, _)| *node)
             .filter(|node| met.may_have(ino, *node) && cares(node))
             .collect()
-    }
-
-    async fn until_let_off(&self, node: NodeId, is_roll_call: bool) {
-        self.until_unresponsive(node).await;
-        self.map.changed().until(|| !is_roll_call || !self.has_lease(node)).await;
-    }
-
-    fn has_lease(&self, node: NodeId) -> bool {
-        self.map.get().sessions.get(&node).is_some_and(|it| it.incarnation > it.expired_through)
     }
 
     /// Ends once the mount answers nothing, and the council is sure that it is out of touch.
@@ -269,11 +256,7 @@ impl Leader {
         let began = self.host().now();
         let (mut silences, mut heard) = (0, began);
         // Attempts fail at once while a mount is reloading.
-        let is_roll_call = push.0.iter().all(|(_, what)| *what == Lasting::Place);
-        while silences < SILENT_ATTEMPTS
-            || self.host().now() - heard < WINDOW
-            || is_roll_call && self.has_lease(node)
-        {
+        while silences < SILENT_ATTEMPTS || self.host().now() - heard < WINDOW {
             let Some(is_done) = self.routes.call(node, &push).await else {
                 silences += 1;
                 self.host().sleep(RETRY).await;
