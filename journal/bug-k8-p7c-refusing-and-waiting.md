@@ -28,7 +28,19 @@ The commit is "Try waiting a whole lease for a mount that misses a push". One da
 It cures lapses that are shorter than a lease. But the mover has its kernel's lock on all moves meanwhile, so other files wait as long, which breaks promise 5.
 The tests of both bugs keep the daemon stopped for the whole call, and both still failed.
 
+## Wait for the lease before the commit
+
+The commit is "Try waiting a lease for a silent mount before a move, with no locks". A first try asked each mount that may have the directory to answer. If one took over 1 s, the rename was sent back, and waited for it in its second walk. One run:
+
+| Stopped for | A program worked there | The rename took | Then `getcwd` was | An unrelated file's move took |
+|---|---|---|---|---|
+| 7 s | yes | 7.1 s, against 2.2 today | right | 0.1 s |
+| 16 s | yes | 9.7 s, against 2.4 | old | 0.1 s |
+| 16 s | no, it had only been examined | 10.0 s, against 2.2 | | 0.7 s |
+
+So other moves no longer wait. But the last row breaks promise 5, and any mount may have a directory from before the leader's term. `places::a_working_directorys_path_is_not_old_*` still failed, since a working directory outlives the lease.
+
 ## Not tried
 
-- Waiting for the lease before the commit, in a second walk that has no locks, and only for mounts that have reported a program in the directory. A `chown` has only its own inode's lock, so it could wait likewise for a mount that has the file open.
+- Waiting only for mounts that have reported a program in the directory. That would mend the last row above, and not the second. A `chown` has only its own inode's lock, so it could wait likewise for a mount that has the file open.
 - Freezing the programs that work there. A path is not data, so that would do more harm than it prevents.

@@ -22,3 +22,10 @@ Its tester (a model) found that a name which had since been renamed still counte
 and while the file is open for writing here without the write token ([W8](bug-w8-waiting-for-a-dead-nodes-file.md)).
 
 **Tests.** `calls`: `renames::an_open_file_*`. The `aliases` tests of `coherence` guard what the spare id was for.
+
+## Tried, and removed: asking the other writer first
+
+A log that is open for appending here, while another node keeps appending to it, showed as deleted after 2 renames of 4. `renames::a_log_keeps_its_path_*` shows that, and is expected to fail.
+
+The commit is "Try asking a file's other writer before a rename gets a spare id". The rename's lookup waited up to 1 s for that writer, and got the file's own id if it answered. The test then passed 5 runs of 5.
+But the lookup has the directory's lock. With that writer stopped, six such renames held up a `mkdir` there for 7.5 s, where it takes 0.01 s today. That breaks promise 5.

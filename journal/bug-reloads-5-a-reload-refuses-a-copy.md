@@ -16,3 +16,11 @@
 
 **Test.** `restart`: `copies::copies_of_a_growing_file_go_on_through_reloads`. With the fix it passed 4 runs of 5. The other was on a machine with a load of over 100, and we did not find out whether a reload outlasted its window.
 Since any such reload fails the test, it stays among the expected failures, under K3.
+
+## Tried, and removed: a size that is too high
+
+With the new daemon stopped for 4 s as it started, 9 copies of 9 that began 2.5 to 3.5 s into the reload gave `EPERM`.
+
+The commit is "Try overstating the kernel's sizes for as long as a reload lasts". The old daemon dropped the pages of each file that was open only for reading, and added 1 GiB to the kernel's size for it.
+All 9 copies then waited, and were right. But `FIONREAD` reads that size without asking, and gave 1,073,741,824 for an empty file in 3 runs of 3. It would in every reload, however quick.
+A wrong answer is worse than an error, so it was removed. Waiting for the node's lease [was tried too](bug-k3-waiting-for-a-readers-lease.md).
