@@ -98,3 +98,24 @@ A higher limit was the other choice. It only moves the seed that fails. The one 
 **Fix.** The marker is now in the fillers' keys, so it shows their branches too (`consensus/src/store/trim.rs`). Holding those takes some tens of megabytes more in the largest trim.
 
 **Test.** In `baton-consensus`: `a_trim_needs_no_room`, which failed before.
+
+## The shards stopped growing too late
+
+**Found by** that test again, on one fresh seed of thirteen. A node had 24 KB left of its reserve of 1.2 MB when deleting began, and then its storage stopped. Again a real node has its ballast too.
+
+**Cause.** The disks were filling at 3 MB/s, and were measured every 100 ms. One measure showed that three nodes were cramped, and only the next that they were needed, by when half of the reserve had gone.
+Most of the rest went to entries that had been committed without that node, and that it had yet to store.
+
+**Fix.** A tight disk that has lost room in the last second is measured every 10 ms, until its node is needed (`shard/src/room.rs`).
+
+| Design | The least room on any node, in KB |
+|---|---|
+| Before | 12 on that seed, and 604 and 716 on two others |
+| Smaller checkpoints, with a least credit of 32 KB | 180, 716 and 732. Not kept: it takes up to two thirds more checkpoints. |
+| Measuring sooner | 748 on that seed, and 428 to 908 on eight others |
+
+**Cost.** A hundred `statvfs` a second on a nearly full disk, while it fills.
+
+**What is left.** A node still counts no room for the entries that it lags by. Their size is unknown to it, and an estimate that is too high would give `ENOSPC` while there is room. That was not built.
+
+**Test.** The seed is in `crates/testkit/failed-seeds.txt`.

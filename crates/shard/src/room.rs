@@ -36,6 +36,9 @@ const RESERVE_PER_INODE: u64 = 64 << 10;
 const TIGHT_BELOW: u64 = 4;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const MEASURE_TIGHT_EVERY: Duration = Duration::from_millis(100);
+/// For a second after a tight disk has lost room. The shards grow until one measure has shown that nodes
+/// are cramped and the next that they are needed, and a follower that lags has yet to store even more.
+const MEASURE_FILLING_EVERY: Duration = Duration::from_millis(10);
 const TELL_EVERY: Duration = Duration::from_millis(500);
 /// A node that has not said for this long that it is cramped has room again, or is silent.
 const BELIEVE_FOR: Duration = Duration::from_secs(3);
@@ -89,6 +92,7 @@ impl Room {
 
     pub async fn watch_disk(self: Rc<Self>, groups: Groups<ShardMachine>) {
         let (host, mut told_at, mut has_warned) = (self.rpc.host(), Time::default(), false);
+        let (mut last_free, mut filling_until) = (0, Time::default());
         loop {
             let disk = host.disk();
             let measuring = host.blocking(move || {
@@ -134,7 +138,15 @@ impl Room {
                     self.tell_fellows(word);
                 }
             }
-            host.sleep(if is_tight { MEASURE_TIGHT_EVERY } else { MEASURE_EVERY }).await;
+            if free < std::mem::replace(&mut last_free, free) {
+                filling_until = host.now() + MEASURE_EVERY;
+            }
+            host.sleep(match is_tight {
+                true if !is_needed && host.now() < filling_until => MEASURE_FILLING_EVERY,
+                true => MEASURE_TIGHT_EVERY,
+                false => MEASURE_EVERY,
+            })
+            .await;
         }
     }
 
