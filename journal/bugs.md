@@ -273,6 +273,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [names-1](bug-names-1-a-change-after-a-chmod.md): a user's change was applied after another node's `chmod`
 - [names-2](bug-names-2-getcwd-in-a-removed-directory.md): `getcwd` gave the path of a directory that another node had removed
 - [names-5](bug-names-5-a-rename-into-a-removed-directory.md): a rename into a removed directory gives `ESTALE` every time
+- [artists-3](bug-artists-3-getcwd-in-a-reload.md): `getcwd` is old for a moment during a reload (open)
 - [names-6](bug-names-6-an-open-files-old-path.md): `/proc/self/fd` gives a renamed file's old path
 - [O10+, O5+](bug-o10-o5-a-loss-went-unseen.md): going on after a blackout lost saved changes in silence
 - [owed-2](bug-owed-2-crossed-rmdirs-take-two-seconds.md): two crossed `rmdir`s take 2 s

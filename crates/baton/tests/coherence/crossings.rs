@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_wire::timing::PUSH_LIMIT;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, RenameFlags, StatxFlags, renameat_with, statx};
 
 use crate::{
     common::{
@@ -117,5 +117,39 @@ fn a_move_that_meets_a_slow_one_is_followed() {
         });
         thread::sleep(PUSH_LIMIT * 2);
         drop(stalled);
+    });
+}
+
+/// An open bug.
+#[test]
+fn working_directories_that_mounts_move_for_each_other_keep_up_through_reloads() {
+    let cluster = Cluster::up();
+    fs::create_dir(cluster.mount(0).join("sub")).unwrap();
+    let end = Instant::now() + Duration::from_secs(25);
+    let work = |node: usize| {
+        let [here, there] = [node, (node + 1) % 3].map(|it| cluster.mount(it));
+        let names = ["a", "b", "sub/c"].map(|it| format!("{it}{node}"));
+        fs::create_dir(here.join(&names[0])).unwrap();
+        let idler = Program::within(&here.join(&names[0]));
+        for step in (0..).take_while(|_| Instant::now() < end) {
+            let [from, to] = [step, step + 1].map(|it| &names[it % 3]);
+            if step % 4 == 3 {
+                fs::create_dir(there.join(to)).unwrap();
+                let how = RenameFlags::EXCHANGE;
+                renameat_with(CWD, there.join(from), CWD, there.join(to), how).unwrap();
+            } else {
+                fs::rename(there.join(from), there.join(to)).unwrap();
+            }
+            assert_eq!(idler.path(&here), std::path::Path::new(to));
+            let _unless_moved = fs::remove_dir(here.join(from));
+            thread::sleep(Duration::from_millis(50));
+        }
+    };
+    thread::scope(|scope| {
+        (0..3).for_each(|node| _ = scope.spawn(move || work(node)));
+        for node in (0..3).cycle().take_while(|_| Instant::now() < end) {
+            thread::sleep(Duration::from_millis(700));
+            cluster.dev("reload", &[&node.to_string()]);
+        }
     });
 }

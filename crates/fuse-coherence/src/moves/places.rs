@@ -73,10 +73,6 @@ impl Drop for Unanswered<'_> {
 }
 
 impl Caches {
-    pub fn follows_any(&self) -> bool {
-        !self.places.borrow().followed.is_empty()
-    }
-
     /// Whether the directory's moves are followed. Otherwise it gets a fresh id in its new place.
     pub fn keeps_id(&self, ino: Ino) -> bool {
         self.with_inode(ino, |inode| inode.own_lookups > 0) == Some(true)

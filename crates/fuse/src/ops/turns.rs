@@ -138,14 +138,9 @@ impl Filesystem {
         None
     }
 
-    /// Whether other mounts' moves may be waiting for a rename of ours.
-    pub fn has_turn(&self) -> bool {
-        Rc::strong_count(&self.movers) > 1
-    }
-
     /// Whether the kernel must not get this directory yet: its mover and ours would wait for each other.
     pub(super) fn would_make_rival(&self, dir: Ino) -> bool {
-        self.has_turn()
+        Rc::strong_count(&self.movers) > 1
             && self.caches.first_rival(|ino| ino == dir).is_some()
             && !self.caches.keeps_id(dir)
             // Its mover may be waiting for this very lookup.

@@ -64,10 +64,7 @@ impl Session {
             if deadline.has_passed(host.now(), saved) {
                 return too_long(obstacle);
             }
-            let is_needed = filesystem.caches().has_helpers_at_work()
-                || filesystem.has_turn()
-                || filesystem.caches().follows_any()
-                || filesystem.caches().first_rival(|_| true).is_some();
+            let is_needed = filesystem.caches().has_helpers_at_work();
             if std::mem::replace(&mut unfinished, self.server.unfinished.get()) != unfinished {
                 moved_at = host.now();
             }
