@@ -35,7 +35,7 @@ By reading, a suspend can fail if the daemon is frozen while the flusher waits f
 To have a file written back, the daemon opened it: at a `syncfs`, at another node's `fsync`, and at each trip. That broke write leases and showed in `inotify`, which 0.3.0 had not done. A model found that by comparing the manuals.
 
 It now borrows the descriptor of the program that last faulted a page in. If there is none, it retrieves the pages and compares them with their twins (`fuse/src/ops/flusher.rs`).
-A retrieval cleans no page and copies all, so the `open` stays for over 16 MiB, and for a holder that waits for clean pages. It also stays before 6.16, where an earlier copy of a page could follow and undo a store.
+A retrieval cleans no page and copies all, so the `open` stays for over 16 MiB, and for a holder that waits for clean pages. It also stays before 7.3. Before 6.16 an earlier copy of a page could follow and undo a store, and later kernels can [give a page that has not been read](bug-a-retrieval-could-save-an-unread-page.md).
 A descriptor of the daemon's own from the start would keep programs from getting a lease at all.
 `stores::syncfs_saves_a_store_and_leaves_its_page_and_its_programs_lease` and `saving_the_stores_of_a_closed_file_shows_no_open`, in `mappings`, failed before.
 

@@ -314,6 +314,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [shares-3](bug-shares-3-a-cut-link-kept-room-taken.md): a cut link kept closed files' room taken
 - [snapshots-2 and user-5](bug-snapshots-2-a-deleted-snapshot-under-a-new-name.md): a node's `snapshots` directory answered wrongly
 - [snapshots-3, -4 and -5](bug-snapshots-3-quotas-are-judged-by-old-figures.md): quotas were judged by old figures
+- [Retrieval](bug-a-retrieval-could-save-an-unread-page.md): a page that had yet to be read could pass for stores
 - [steward-1](bug-steward-1-the-vault-read-an-old-copys-holes.md): a sparse file that had become small failed every backup
 - [steward-2](bug-steward-2-a-file-too-long-for-the-vault.md): a file that was too long for the vault failed every backup
 - [steward-3](bug-steward-3-the-restore-read-holes.md): restoring the backup read every hole

@@ -61,8 +61,17 @@ impl Features {
 
 /// Whether the kernel is known to keep a name when the lookup that is to confirm it gives `EIO`.
 pub fn keeps_names_through_errors() -> bool {
+    is_linux_at_least([7, 3])
+}
+
+/// Whether it is known to leave a page out of a retrieval until the page has been read. Others give what that memory last held.
+pub fn retrieves_only_read_pages() -> bool {
+    is_linux_at_least([7, 3])
+}
+
+fn is_linux_at_least(version: [u32; 2]) -> bool {
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
-    release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).ge([7, 3])
+    release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).ge(version)
 }
 
 /// Answers the first request, which the kernel has queued in making the file system, and declines these features.

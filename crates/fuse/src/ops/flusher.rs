@@ -14,6 +14,7 @@ use baton_fuse_proto::request::{Op, Request};
 use baton_fuse_sys::{
     borrow,
     gate::Gate,
+    init,
     processes::{self, FileId},
 };
 use baton_host::Map;
@@ -107,8 +108,8 @@ impl Filesystem {
         {
             return true;
         }
-        // An older kernel may yet send a copy of a page from before the retrieval.
-        if self.caches.features.waits_for_write_backs()
+        // A twin outlasts its page's eviction, so the page may be on its way back in.
+        if init::retrieves_only_read_pages()
             && self.caches.owns_pages(ino)
             && self.caches.storable_bytes(ino) <= RETRIEVED_MAX
             && !self.barriers.is_throttled()
