@@ -165,7 +165,8 @@ fn watch_over(
         let is_sure = now + LEAD < sure_until;
         let next_look = if is_sure { sure_until - LEAD } else { now + LOOK_EVERY };
         // Before any work, so that a stop in the middle of that is ended too.
-        let ends = [sure_until, heard_until].into_iter().filter(|end| *end > now);
+        let ends =
+            [sure_until, heard_until - LEAD, heard_until].into_iter().filter(|end| *end > now);
         alarm.set(ends.fold(next_look, Time::min));
         if table.has_sentry_shut_gate.swap(0, SeqCst) != 0 {
             warden.set_open(false);
@@ -190,7 +191,9 @@ fn watch_over(
         }
         table.watched_until.store(now.0, SeqCst);
         // Ahead of time, since each file takes a thread, and then again for those that have been opened since.
-        let stage = (sure_until, sure_until <= now);
+        // While one file's doubt stands, the others are let go, and must be held again before the window ends.
+        let ending = (heard_until <= now + LEAD).then_some(heard_until);
+        let stage = (sure_until, sure_until <= now, ending);
         if !is_sure && held_for.replace(stage) != Some(stage) || has_just_lapsed {
             // Neither the gate nor the purge must wait for them.
             let until = [heard_until - LEAD, heard_until].into_iter().find(|it| *it > now);

@@ -335,6 +335,34 @@ fn an_append_to_the_last_of_many_files_waits_through_a_lapse_and_is_not_refused(
     assert_eq!(log.stream_position().unwrap(), 9);
 }
 
+/// The refresh of another file outlasts the first lapse, and the second begins meanwhile.
+#[test]
+fn an_append_waits_through_a_lapse_that_begins_before_the_last_is_caught_up_with() {
+    let scene = Scene::new();
+    restart_with_mock_proc(&scene.cluster, NODE);
+    let [mut log, mut rival] =
+        [&scene.here, &scene.there].map(|it| File::options().append(true).open(it).unwrap());
+    let mut grower = File::create(scene.there.with_file_name("slow")).unwrap();
+    let _reader = File::open(scene.here.with_file_name("slow")).unwrap();
+    let (daemon, supervisor) = (scene.cluster.pid(NODE), supervisor(&scene.cluster));
+    let slow_door = scene.cluster.dir().join("slow-door");
+    scene.await_open_gate();
+
+    let paused = Paused::new(daemon);
+    await_calls(supervisor, libc::SYS_removexattr, 1);
+    grower.write_all(b"more").and_then(|()| grower.sync_data()).unwrap();
+    fs::write(&slow_door, "").unwrap();
+    drop(paused);
+    await_calls(supervisor, libc::SYS_removexattr, 0);
+
+    let paused = Paused::new(daemon);
+    fs::remove_file(&slow_door).unwrap();
+    await_calls(supervisor, libc::SYS_removexattr, 1);
+    rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+    begin_before(|| log.write_all(b"est"), || drop(paused)).unwrap();
+    assert_eq!(log.stream_position().unwrap(), 9);
+}
+
 /// The supervisor is killed during a lapse, so nothing keeps an append from the old end.
 fn check_append_with_no_holder(change: fn(&File), append: fn(&File, &[u8]), expected: &[u8]) {
     let scene = Scene::new();
