@@ -267,7 +267,8 @@ impl Caches {
                 }
             };
         }
-        false
+        // The kernel may have forgotten the file meanwhile, and then has no size for it.
+        self.with_inode(ino, |_| ()).is_none()
     }
 
     /// Ends when the caller of the change that has just been answered has acted on the reply.
