@@ -61,6 +61,7 @@ So on such a kernel the [claim](one-owner-of-storable-pages.md) excludes readers
 | A truncation that waits for other nodes gives way | Their size cannot rise past a knock, which waits for a read, that for the token, and so on as above |
 
 **What is left.** The last rule is an error: the truncation gives `EIO` once the yield has stood for 6 s, although it has been committed. Only the model has shown it. `circles::a_closed_file_with_dirty_pages_*` aims at it, and has not met it.
+To yield before the commit cannot work: `fuse_do_setattr` calls `fuse_set_nowrite` before it sends the request, and `fuse_launder_folio` drops no dirty page until that has been written back.
 To let the token go instead would bring the old load back. To refuse every such truncation before its commit would fail calls that are in no circle, since the kernel repeats one only once, and only by name.
 
 Two cases are from reading, and are not held:

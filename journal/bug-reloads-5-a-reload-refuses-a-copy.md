@@ -9,7 +9,7 @@
 **Cause,** by reading. A reload doubts every open file, and shuts the gate. `vouch_for_size` (`fuse-coherence/src/lapse.rs`) records any growth between the doubt and the refresh as hidden, even if the doubt never fell due, or this node wrote the bytes.
 `check_copy` (`fuse/src/ops/gate/copies.rs`) then refuses a copy that begins there.
 
-**Fix.** Bytes count as hidden only if the refresh ends after other nodes have stopped waiting for it. From level 8 the handover has that time. A reload that outlasts it, 1.6 to 2 s, is a lapse like any other
+**Fix.** Bytes count as hidden only if the refresh ends after other nodes have stopped waiting for it. From level 8 the handover has that time. A reload that outlasts it, 1.6 to 2 s with the refresh that follows, is a lapse like any other
 ([K3](bug-k3-old-size-and-pages.md)). In a development build a reload took about 0.3 s.
 
 **Cost.** None.

@@ -240,6 +240,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [jobs-4 and jobs-6](bug-jobs-4-when-a-push-is-given-up.md): pushes were given up too early, and too late
 - [K3](bug-k3-waiting-for-a-readers-lease.md): waiting a whole lease for a node that has the file open (tried, and removed)
 - [artists-1 and artists-2](bug-artists-1-retrievals-filled-holes.md): saving a closed file's stores filled its holes, and took a commit for each page
+- [artists-4](bug-artists-4-a-false-error-in-the-log.md): the log reported an `EIO` that no call got
+- [steward-10](bug-steward-10-a-standing-doubt-held-no-appends.md): an append gave `ESTALE` after a pause that followed a reload
 - [A crash failed the reads that waited at the gate](bug-a-crash-failed-reads-at-the-gate.md)
 - [Crash+](bug-crash-a-second-crash.md): a second crash within 10 s ends the mount (tried, and removed)
 - [A reader kept other nodes from buffering](bug-a-reader-stopped-buffering.md)

@@ -335,32 +335,38 @@ fn an_append_to_the_last_of_many_files_waits_through_a_lapse_and_is_not_refused(
     assert_eq!(log.stream_position().unwrap(), 9);
 }
 
-/// The refresh of another file outlasts the first lapse, and the second begins meanwhile.
+/// Some logs cannot be refreshed after the first lapse, since their leader is stopped. The second begins meanwhile.
 #[test]
-fn an_append_waits_through_a_lapse_that_begins_before_the_last_is_caught_up_with() {
-    let scene = Scene::new();
-    restart_with_mock_proc(&scene.cluster, NODE);
-    let [mut log, mut rival] =
-        [&scene.here, &scene.there].map(|it| File::options().append(true).open(it).unwrap());
-    let mut grower = File::create(scene.there.with_file_name("slow")).unwrap();
-    let _reader = File::open(scene.here.with_file_name("slow")).unwrap();
-    let (daemon, supervisor) = (scene.cluster.pid(NODE), supervisor(&scene.cluster));
-    let slow_door = scene.cluster.dir().join("slow-door");
-    scene.await_open_gate();
-
-    let paused = Paused::new(daemon);
-    await_calls(supervisor, libc::SYS_removexattr, 1);
-    grower.write_all(b"more").and_then(|()| grower.sync_data()).unwrap();
-    fs::write(&slow_door, "").unwrap();
-    drop(paused);
-    await_calls(supervisor, libc::SYS_removexattr, 0);
-
-    let paused = Paused::new(daemon);
-    fs::remove_file(&slow_door).unwrap();
-    await_calls(supervisor, libc::SYS_removexattr, 1);
-    rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
-    begin_before(|| log.write_all(b"est"), || drop(paused)).unwrap();
-    assert_eq!(log.stream_position().unwrap(), 9);
+fn appends_wait_through_a_lapse_that_begins_before_the_last_is_caught_up_with() {
+    let cluster = Cluster::up();
+    let logs = Vec::from_iter((0..10).map(|dir| {
+        fs::create_dir(cluster.mount(dir % 5).join(dir.to_string())).unwrap();
+        [NODE, 0].map(|node| {
+            let path = cluster.mount(node).join(format!("{dir}/log"));
+            File::options().append(true).create(true).open(path).unwrap()
+        })
+    }));
+    for other in 0..NODE {
+        within(PATIENT, || is_open(cluster.pid(NODE)).then_some(()));
+        let paused = Paused::new(cluster.pid(NODE));
+        await_lapse(&cluster, NODE);
+        let leader = Paused::new(cluster.pid(other));
+        drop(paused);
+        thread::sleep(LINGER);
+        thread::scope(|scope| {
+            let paused = Paused::new(cluster.pid(NODE));
+            drop(leader);
+            for [log, _] in &logs {
+                scope.spawn(move || (&*log).write_all(b"est").unwrap());
+            }
+            await_lapse(&cluster, NODE);
+            for [_, rival] in &logs {
+                (&*rival).write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+            }
+            drop(paused);
+        });
+        logs.iter().for_each(|[log, _]| log.sync_data().unwrap());
+    }
 }
 
 /// The supervisor is killed during a lapse, so nothing keeps an append from the old end.
