@@ -9,7 +9,7 @@ and were next held only when the window had ended. That is too late to prove tha
 
 **Fix.** It also holds them just before each window ends (`fuse/src/supervisor.rs`). The tester's case then failed in none of 13 pauses, against 1 of 13 beside it, which proves little.
 
-**Test.** `mappings`: `gate::appends_wait_through_a_lapse_that_begins_before_the_last_is_caught_up_with`. It failed before, in the runs in which the stopped node led a log's shard. Our first tests passed without the fix: slowing the threads that knock kept no doubt standing.
+**Test.** `mappings`: `gate::appends_wait_through_a_lapse_that_begins_before_the_last_is_caught_up_with`. It failed in 1 run of 4 without the fix, and in none of 5 with it. It needs a refresh to be stuck, which it seldom brings about. In a failing run of an earlier form, one holder was left and the gate was shut as the second lapse began. Our first tests passed without the fix: slowing the threads that knock kept no doubt standing.
 
 ## What is left
 

@@ -339,14 +339,8 @@ fn an_append_to_the_last_of_many_files_waits_through_a_lapse_and_is_not_refused(
 #[test]
 fn appends_wait_through_a_lapse_that_begins_before_the_last_is_caught_up_with() {
     let cluster = Cluster::up();
-    let logs = Vec::from_iter((0..10).map(|dir| {
-        fs::create_dir(cluster.mount(dir % 5).join(dir.to_string())).unwrap();
-        [NODE, 0].map(|node| {
-            let path = cluster.mount(node).join(format!("{dir}/log"));
-            File::options().append(true).create(true).open(path).unwrap()
-        })
-    }));
-    for other in 0..NODE {
+    let logs = Vec::from_iter(spread_dirs(&cluster).map(|name| contended_log(&cluster, name)));
+    for other in 1..NODE {
         within(PATIENT, || is_open(cluster.pid(NODE)).then_some(()));
         let paused = Paused::new(cluster.pid(NODE));
         await_lapse(&cluster, NODE);
@@ -356,16 +350,16 @@ fn appends_wait_through_a_lapse_that_begins_before_the_last_is_caught_up_with() 
         thread::scope(|scope| {
             let paused = Paused::new(cluster.pid(NODE));
             drop(leader);
-            for [log, _] in &logs {
+            for (_, log) in &logs {
                 scope.spawn(move || (&*log).write_all(b"est").unwrap());
             }
             await_lapse(&cluster, NODE);
-            for [_, rival] in &logs {
+            for (rival, _) in &logs {
                 (&*rival).write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
             }
             drop(paused);
         });
-        logs.iter().for_each(|[log, _]| log.sync_data().unwrap());
+        logs.iter().for_each(|(_, log)| log.sync_data().unwrap());
     }
 }
 
