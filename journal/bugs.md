@@ -355,3 +355,4 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A user's requests cost a node too much](bug-what-a-user-can-cost-a-node.md)
 - [X6+](bug-x6-old-permissions-after-a-timeout.md): an `open` passed by permissions from before a `chmod`
 - [X13+](bug-x13-contended-renames-aborted-each-other.md): contended renames between shards aborted each other
+- [Torn](bug-torn-a-read-beside-a-store.md): a read beside a store into a mapping had a word of neither version (open)
