@@ -205,6 +205,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [brim-2 to brim-4](bug-brim-2-gaps-in-three-fixes.md): gaps in three fixes (open)
 - [brim-3](bug-brim-3-appenders-that-were-not-declared.md): positions were wrong if `O_APPEND` came after the `open`
 - [brim-4](bug-brim-4-a-returned-writer-was-not-asked.md): a program ran beside a writer whose node had been away
+- [census-3](bug-census-3-set-aside-replicas-left-no-room.md): replicas that were set aside left no room for new ones
 - [connectors-2 and connectors-7](bug-connectors-2-samba-and-locked-ranges.md): Samba truncated and read locked ranges
 - [connectors-3](bug-connectors-3-a-rejoined-machine-forgot-lost-locks.md): a machine that joined again forgot its lost locks
 - [connectors-4](bug-connectors-4-du-filled-the-node.md): a user's `baton du` took gigabytes in the node

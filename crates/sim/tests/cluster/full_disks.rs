@@ -3,6 +3,7 @@
 use baton_sim::name;
 use baton_wire::{
     Errno, Ino, NodeId,
+    admin::Safety,
     fs::{Kind, Name, RenameMode},
 };
 use baton_world::DiskFaults;
@@ -73,6 +74,39 @@ fn a_dead_mount_does_not_keep_a_full_cluster_from_being_emptied() {
 #[test]
 fn a_mount_that_dies_in_a_full_cluster_keeps_only_what_it_has_open() {
     empty_beside_a_dead_mount(2 * MINUTE);
+}
+
+/// An open bug: the replicas that it sets aside leave no room for the new ones.
+#[test]
+fn an_old_disk_that_is_over_half_full_is_rebuilt() {
+    assert!(is_rebuilt_after_a_roll_back(72 << 20));
+}
+
+#[test]
+fn an_old_disk_with_room_for_its_replicas_twice_is_rebuilt() {
+    assert!(is_rebuilt_after_a_roll_back(200 << 20));
+}
+
+fn is_rebuilt_after_a_roll_back(capacity: u64) -> bool {
+    let is_safe = std::cell::Cell::new(false);
+    play_once(0, async |s| {
+        let (world, old) = (&s.world, NodeId(4));
+        fill_with_small_files(s).await;
+        for node in (0..5).map(NodeId) {
+            world.set_disk_faults(node, DiskFaults { capacity, ..Default::default() });
+        }
+        world.kill(old);
+        let copy = world.snapshot(old);
+        s.start(old);
+        world.sleep(MINUTE).await;
+        world.kill(old);
+        world.roll_back(old, &copy);
+        s.start(old);
+        world.sleep(MINUTE).await;
+        let safe = s.until(|status| status.safety == Safety::Safe);
+        is_safe.set(world.timeout(5 * MINUTE, safe).await.is_some());
+    });
+    is_safe.get()
 }
 
 fn empty_beside_a_dead_mount(full_for: std::time::Duration) {
