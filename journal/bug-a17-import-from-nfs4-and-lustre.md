@@ -32,4 +32,6 @@ The source in these is a small FUSE filesystem that shows the attributes. No rea
 ## An import into its own source
 
 The check that neither tree is inside the other compared paths. Through a second mount, 1,104 files were copied into themselves for 98 s, until the path was too long.
-It now compares the directories above each tree. A bind mount of a subdirectory still hides those.
+It now compares the directories above each tree. A bind mount of a subdirectory hides those, and an outside tester (a model) got a tree 2,048 deep that way.
+So the walk also refuses to enter the destination, and the import fails. The test is `an_import_through_a_bind_mount_of_its_source_*`, which failed before.
+If the bind mount is another daemon's, the two are matched by ctime, which a copy in progress can move between the two looks.

@@ -112,7 +112,7 @@ Most of the rest went to entries that had been committed without that node, and 
 |---|---|
 | Before | 12 on that seed, and 604 and 716 on two others |
 | Smaller checkpoints, with a least credit of 32 KB | 180, 716 and 732. Not kept: it takes up to two thirds more checkpoints. |
-| Measuring sooner | 748 on that seed, and 428 to 908 on eight others |
+| Measuring sooner | 748 on that seed, and 428 or more on thirty others |
 
 **Cost.** A hundred `statvfs` a second on a nearly full disk, while it fills.
 

@@ -33,7 +33,7 @@ use super::{
     directory::{limit_depth, split},
     foreign::{NARROWED, Tally},
     held::{Held, Identity},
-    is_within, lock, provenance,
+    is_same, is_within, lock, provenance,
 };
 use crate::dev::mounts;
 
@@ -225,6 +225,7 @@ impl Import<'_> {
         self.each_child(path, original, |path, name, original| {
             self.clocks.see(original);
             if original.metadata.is_dir() {
+                self.ensure_apart(original)?;
                 return self.directory(path, original, directory_in(&copy, name)?);
             }
             match original.metadata.nlink() {
@@ -356,6 +357,17 @@ impl Import<'_> {
         copy::compare_contents(original, copy)?;
         self.count_bytes(original);
         Ok(())
+    }
+
+    /// A bind mount can hide that the destination is inside the source, until the walk gets there.
+    fn ensure_apart(&self, original: &Held) -> io::Result<()> {
+        let now = |it: &Held| fs::metadata(it.path());
+        match original.metadata.ino() == self.top.metadata.ino()
+            && is_same(&now(original)?, &now(self.top)?)
+        {
+            true => Err(io::Error::other("it is the destination: one tree is inside the other")),
+            false => Ok(()),
+        }
     }
 
     fn ensure_in_cluster(&self, copy: &Held) -> io::Result<()> {

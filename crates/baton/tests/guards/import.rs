@@ -194,6 +194,16 @@ fn an_import_into_its_own_source_is_refused_through_another_mount_too() {
 }
 
 #[test]
+fn an_import_through_a_bind_mount_of_its_source_does_not_copy_its_own_copy() {
+    run(
+        &Cluster::up(),
+        "mkdir -p mnt/0/show/shot bind; mount --bind mnt/0/show/shot bind; trap 'umount -l bind' EXIT
+        fails 'inside the other' baton import mnt/0/show bind/copy
+        test ! -e bind/copy/shot/copy",
+    );
+}
+
+#[test]
 fn a_catch_up_sees_a_large_file_that_was_changed_under_its_old_mtime() {
     run(
         &Cluster::up(),
