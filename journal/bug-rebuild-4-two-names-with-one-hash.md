@@ -8,7 +8,7 @@
 
 **Cause.** `Name::cookie` (`wire/src/fs.rs`) is a hash with no key, and `shard/src/state/steps.rs` refuses a collision.
 
-**Not fixed.** None of these was built.
+**Not fixed.** Only the first of these was built, with a fixed key, to see what it does to stored names. That trial showed nothing: the build was unoptimized, and calls hung on a new cluster too. It was not kept.
 
 | Option | What stands in the way |
 |---|---|
