@@ -17,8 +17,8 @@ The rule is that the product must meet the stronger page, unless a real attempt 
 
 | Outcome | Subjects |
 |---|---|
-| Mended | `EIO` after a full cluster is emptied; `SIGTERM` in a reload; a direct read lost at a change of leader; walks that wait a minute; [a read that waits at the gate in a crash](bug-a-crash-failed-reads-at-the-gate.md) |
-| Mended in part, or tried and removed; each is a known issue or a departure | the departures that were called permanent; going on with four voters; `SIGBUS` and `EPERM` out of touch; the write lease; `getcwd`; K24; an append's `ESTALE`; the wait after a pause; slow moves; F16; K15; [`sync_file_range` reporting a lost store](bug-f14-a-failed-close-keeps-a-lock.md#reporting-to-sync_file_range-again); [stores at a restart that outlasts the lease](bug-stores-at-a-long-restart.md) |
+| Mended | `EIO` after a full cluster is emptied; `SIGTERM` in a reload; a direct read lost at a change of leader; walks that wait a minute |
+| Mended in part, or tried and removed; each is a known issue or a departure | the departures that were called permanent; going on with four voters; `SIGBUS` and `EPERM` out of touch; the write lease; `getcwd`; K24; an append's `ESTALE`; the wait after a pause; slow moves; [a read that waits at the gate in a crash](bug-a-crash-failed-reads-at-the-gate.md); F16; K15; [`sync_file_range` reporting a lost store](bug-f14-a-failed-close-keeps-a-lock.md#reporting-to-sync_file_range-again); [stores at a restart that outlasts the lease](bug-stores-at-a-long-restart.md) |
 | They have proofs | a wrong `--lost`; short reads; unread rot |
 | The price of mending a loss or a wrong answer | root, `fanotify` and eBPF; the waits for a file's mapper; bystanders before Linux 6.10 |
 | They come with a feature or default that users of 0.3.0 may rely on | snapshots' space, `ENOSPC` and old modes; quotas' `EXDEV`; a catch-up `import`; the size of the disk cache; cached attributes; transient tokens; users' commands |

@@ -45,14 +45,6 @@ impl Caches {
         });
     }
 
-    pub fn enter_waiter(&self, number: i32, ino: Ino, thread: u32, is_waiting: bool) {
-        let entry = Entry::AtGate { number, ino, thread };
-        self.watch.borrow_mut().with_ledger(|ledger, pages| match is_waiting {
-            true => ledger.put(pages, entry),
-            false => ledger.erase(pages, entry),
-        });
-    }
-
     pub(crate) fn enter_homes(&self) {
         let mut nodes = self.nodes.borrow_mut();
         while let Some(ino) = nodes.moved.pop() {

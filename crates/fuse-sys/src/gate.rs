@@ -49,13 +49,6 @@ pub struct Waiter {
     file: OwnedFd,
 }
 
-impl Waiter {
-    /// The kernel knows the call by this, even once the process that took it has gone.
-    pub fn number(&self) -> RawFd {
-        self.file.as_raw_fd()
-    }
-}
-
 impl Gate {
     /// A gate that is on no mount yet.
     pub fn new() -> io::Result<Self> {
@@ -178,27 +171,24 @@ impl Gate {
 
     /// Lets the call go on, or fails it. Before Linux 6.14 every error is `EPERM`.
     pub fn answer(&self, waiter: &Waiter, verdict: Result<(), Errno>) {
-        self.answer_number(waiter.number(), verdict);
+        self.answer_number(waiter.file.as_raw_fd(), verdict);
     }
 
-    /// Fails the calls that a dead daemon had taken, which would otherwise wait for ever. It may not have recorded
-    /// their numbers, so every one is tried, which takes some tenths of a second.
-    pub fn fail_taken(&self, is_spared: impl Fn(RawFd) -> bool) {
-        for number in (0..descriptors() as RawFd).filter(|it| !is_spared(*it)) {
-            while self.answer_number(number, Err(Errno::IO)) {}
-        }
+    /// Fails the calls that a dead daemon had taken, which would otherwise wait for ever. Nobody knows their
+    /// descriptors, so every one is tried, which takes some tenths of a second.
+    pub fn fail_taken(&self) {
+        (0..descriptors() as RawFd).for_each(|number| self.answer_number(number, Err(Errno::IO)));
     }
 
-    /// It answers the oldest call with that number. False if there is none: its caller may have been killed.
-    pub fn answer_number(&self, number: RawFd, verdict: Result<(), Errno>) -> bool {
+    /// A caller that has been killed is no longer there, which is no matter.
+    fn answer_number(&self, number: RawFd, verdict: Result<(), Errno>) {
         let send = |response: u32| rustix::io::write(&self.0, [number as u32, response].as_bytes());
         let response = match verdict {
             Ok(()) => libc::FAN_ALLOW,
             Err(Errno(error)) => libc::FAN_DENY | (error as u32) << ERROR_SHIFT,
         };
-        match send(response) {
-            Err(OsError::INVAL) => send(libc::FAN_DENY).is_ok(),
-            sent => sent.is_ok(),
+        if send(response) == Err(OsError::INVAL) {
+            let _ = send(libc::FAN_DENY);
         }
     }
 }

@@ -102,11 +102,6 @@ pub fn salvage(
         _ => None,
     };
     let forfeits = Map::from_iter(entries.iter().filter_map(told));
-    let waiter = |entry: &Entry| match *entry {
-        Entry::AtGate { number, ino, thread } => Some((number, (ino, thread))),
-        _ => None,
-    };
-    let at_gate = Map::from_iter(entries.iter().filter_map(waiter));
     let absences = pages.absences.places();
     Ok(Some(Handover {
         features,
@@ -125,8 +120,8 @@ pub fn salvage(
         client: baton_client::Handover::after_crash(handles, &stakes, &forfeits, unused_number),
         requests,
         is_after_crash: true,
-        level: if !forfeits.is_empty() || !at_gate.is_empty() {
-            baton_wire::Level(8)
+        level: if !forfeits.is_empty() {
+            baton_wire::token::Forfeits::LEVEL
         } else if late_callers.is_empty() && absences.is_empty() {
             baton_wire::Level::FIRST
         } else {
@@ -135,6 +130,5 @@ pub fn salvage(
         late_callers,
         absences,
         snapshots: None,
-        at_gate,
     }))
 }

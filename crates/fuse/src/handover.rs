@@ -7,8 +7,7 @@ use std::io;
 
 use baton_fuse_proto::request::Node;
 use baton_fuse_sys::init::Features;
-use baton_host::Map;
-use baton_wire::{Ino, Level, Since, WIRE_VERSION, decode, encode, fs::Name};
+use baton_wire::{Level, Since, WIRE_VERSION, decode, encode, fs::Name};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_reflection::{
@@ -78,9 +77,6 @@ pub struct Handover {
     pub absences: Vec<(Node, Name)>,
     #[serde(with = "Since::<8>")]
     pub snapshots: Option<crate::snapshots::Handover>,
-    /// The calls that a crashed daemon had taken from the gate, by their numbers, with their files and threads.
-    #[serde(with = "Since::<8>")]
-    pub at_gate: Map<i32, (Ino, u32)>,
 }
 
 impl Handover {

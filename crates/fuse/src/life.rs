@@ -288,7 +288,6 @@ impl Makings {
         self.link.attach(&caches);
         let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
-        mount.filesystem.inherit_waiters(handover.at_gate);
         if !handover.is_after_crash {
             caches.host.level().learn(handover.level);
             caches.validate_ledger();
@@ -448,7 +447,6 @@ impl Mount {
             late_callers: Vec::new(),
             absences: Vec::new(),
             snapshots,
-            at_gate: Default::default(),
             level,
         };
         let mut watch = self.caches.watch.borrow_mut();

@@ -99,14 +99,14 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     let cannot_keep = |error: &_| tracing::error!(%error, "cannot keep the mount");
     if let Some(listening) = &keeper
         && device.is_connected()
-        && let Some((handover, ready_at, at_gate)) =
+        && let Some((handover, ready_at)) =
             legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
         && warden
             .hold_appends_for_successor(shared, was_gate_clear)
             .inspect_err(cannot_keep)
             .is_ok()
     {
-        warden.fail_its_waiters(table, &at_gate);
+        warden.fail_its_waiters(table);
         thread::sleep(ready_at - now());
         if let Some(successor) =
             listening.pass_on(&device, is_in_place, (&handover, &warden.kept), stand_in)
@@ -223,15 +223,14 @@ fn drop_attributes(ledger: &Pages, device: &Device) {
     }
 }
 
-/// The handover that the daemon left, or else one that is made from its ledger, when it may be passed on, and
-/// the sorted numbers of the calls at the gate that it names.
+/// The handover that the daemon left, or else one that is made from its ledger, and when it may be passed on.
 fn legacy(
     shared: &Shared,
     device: &Device,
     daemon: Option<(u32, &OwnedFd)>,
-) -> Option<(Vec<u8>, Time, Vec<i32>)> {
+) -> Option<(Vec<u8>, Time)> {
     if let Some(handover) = shared.handover().ok()? {
-        return Some((handover, Time(0), Vec::new()));
+        return Some((handover, Time(0)));
     }
     let salvaged = crash::salvage(&shared.table().ledger, device, daemon, now());
     let failed = |error: &_| tracing::error!(%error, "cannot keep the mount through this crash");
@@ -240,7 +239,5 @@ fn legacy(
     // The successor cannot take back lifetimes that it does not know of, so they must be over.
     // One may have begun only just now.
     let over = Time(shared.table().window_end.load(SeqCst)).max(now() + WINDOW - WAKE_MARGIN);
-    let mut at_gate = Vec::from_iter(handover.at_gate.keys().copied());
-    at_gate.sort();
-    Some((handover.encode(), over, at_gate))
+    Some((handover.encode(), over))
 }

@@ -824,6 +824,7 @@ fn a_reader_at_the_gate_is_not_forgotten_when_the_daemon_crashes() {
     check_death_with_a_reader_at_the_gate(true);
 }
 
+/// An open bug: nobody knows which file and thread a call was of once its daemon has died.
 #[test]
 fn a_reader_at_the_gate_goes_on_after_a_crash() {
     let scene = Scene::new();

@@ -32,7 +32,6 @@ const LOCKS: u64 = 7;
 const FENCE: u64 = 16;
 const SENT_BACK: u64 = 20;
 const FORFEITS: u64 = 27;
-const AT_GATE: u64 = 28;
 /// A tag's upper part holds an inode's kind, or a request's number.
 const KIND_SHIFT: u32 = 8;
 
@@ -80,12 +79,6 @@ pub enum Entry {
         thread: u32,
         dir: Node,
     },
-    /// A call that has been taken from the gate's queue, and may be waiting for its answer.
-    AtGate {
-        number: i32,
-        ino: Ino,
-        thread: u32,
-    },
 }
 
 impl Entry {
@@ -106,7 +99,6 @@ impl Entry {
             Self::Forfeits { ino, told } => [FORFEITS, ino.0, told.into(), 0],
             Self::SentBack { thread } => [SENT_BACK, thread.into(), 0, 0],
             Self::InHand { thread, dir } => [IN_HAND, thread.into(), dir.0, 0],
-            Self::AtGate { number, ino, thread } => [AT_GATE, number as u64, ino.0, thread.into()],
         }
     }
 
@@ -130,7 +122,6 @@ impl Entry {
             FORFEITS => Self::Forfeits { ino: Ino(key), told: first as u32 },
             SENT_BACK => Self::SentBack { thread: key as u32 },
             IN_HAND => Self::InHand { thread: key as u32, dir: Node(first) },
-            AT_GATE => Self::AtGate { number: key as i32, ino: Ino(first), thread: second as u32 },
             _ => return None,
         })
     }

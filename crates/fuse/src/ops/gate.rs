@@ -5,7 +5,7 @@ mod copies;
 mod exemptions;
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::Cell,
     io,
     os::fd::AsFd,
     process,
@@ -28,9 +28,9 @@ use baton_fuse_sys::{
     mount,
     pool::Pool,
 };
-use baton_host::{Map, Signal, race};
+use baton_host::{Signal, race};
 use baton_wire::{
-    Errno, Ino, Level,
+    Errno, Ino,
     timing::{PATIENCE, RENEW_EVERY},
 };
 use futures::FutureExt;
@@ -49,8 +49,6 @@ pub struct Gatekeeper {
     is_up: Cell<bool>,
     /// How many calls have been taken and not answered. An attempt to take some counts as one.
     in_hand: Cell<usize>,
-    /// Those among them that a crashed daemon had taken. A call that we take may get the same number.
-    inherited: RefCell<Map<i32, (Ino, u32)>>,
     /// How often calls may yet be taken, if the mount is being wound down.
     rounds: Cell<Option<usize>>,
     /// The mount is about to end.
@@ -83,7 +81,6 @@ impl Gatekeeper {
             taking,
             is_up: is_up.into(),
             in_hand,
-            inherited: RefCell::default(),
             rounds,
             is_ending,
             ending,
@@ -121,12 +118,6 @@ impl Gatekeeper {
         });
         let taken = taken.await.unwrap_or_default();
         self.count(caches, self.in_hand.get() + taken.len() - 1);
-        // An older successor would not answer them. Nor could any tell two with one number apart.
-        if caches.host.level().get() >= Level(8) {
-            for it in taken.iter().filter(|it| !self.has_inherited(it.number())) {
-                caches.enter_waiter(it.number(), it.ino, it.thread, true);
-            }
-        }
         if taken.is_empty() {
             ready.clear_ready();
         }
@@ -134,22 +125,9 @@ impl Gatekeeper {
     }
 
     async fn answer(&self, caches: &Caches, waiter: Waiter, verdict: Result) {
-        // The answer would go to the older call.
-        self.changed.until(|| !self.has_inherited(waiter.number())).await;
         self.gate.get_ref().answer(&waiter, verdict);
-        caches.enter_waiter(waiter.number(), waiter.ino, waiter.thread, false);
         // The thread that serves requests must make no call on the mount.
         self.taker.run(move |_| drop(waiter)).await;
-        self.count(caches, self.in_hand.get() - 1);
-    }
-
-    fn has_inherited(&self, number: i32) -> bool {
-        self.inherited.borrow().contains_key(&number)
-    }
-
-    fn answer_inherited(&self, caches: &Caches, number: i32, verdict: Result) {
-        self.gate.get_ref().answer_number(number, verdict);
-        self.inherited.borrow_mut().remove(&number);
         self.count(caches, self.in_hand.get() - 1);
     }
 
@@ -172,32 +150,17 @@ impl Filesystem {
             self.put_up_gate(keeper).await?;
         }
         let _watch = self.host().spawn_owned(self.caches.clone().put_off_suspends());
-        for (number, (ino, thread)) in keeper.inherited.borrow().clone() {
-            let filesystem = self.clone();
-            self.host().spawn(async move {
-                let Some(keeper) = &filesystem.gatekeeper else { return };
-                let verdict = filesystem.judge_unless_ending(keeper, ino, thread).await;
-                keeper.answer_inherited(&filesystem.caches, number, verdict);
-            });
-        }
         loop {
             for waiter in keeper.next_waiters(&self.caches).await? {
                 let filesystem = self.clone();
                 self.host().spawn(async move {
                     let Some(keeper) = &filesystem.gatekeeper else { return };
-                    let verdict =
-                        filesystem.judge_unless_ending(keeper, waiter.ino, waiter.thread).await;
+                    let ended = keeper.ending.until(|| keeper.is_ending.get());
+                    let judged = filesystem.judge(waiter.ino, waiter.thread);
+                    let verdict = race(ended.map(|()| Err(Errno::IO)), judged).await.into_inner();
                     keeper.answer(&filesystem.caches, waiter, verdict).await;
                 });
             }
-        }
-    }
-
-    /// Call it before our supervisor accepts the mount. That fails them if we crash too.
-    pub fn inherit_waiters(&self, waiters: Map<i32, (Ino, u32)>) {
-        if let Some(keeper) = &self.gatekeeper {
-            keeper.count(&self.caches, waiters.len());
-            keeper.inherited.replace(waiters);
         }
     }
 
@@ -294,16 +257,6 @@ impl Filesystem {
             true => Err(Errno::PERM),
             false => Ok(()),
         }
-    }
-
-    async fn judge_unless_ending(
-        self: &Rc<Self>,
-        keeper: &Gatekeeper,
-        ino: Ino,
-        thread: u32,
-    ) -> Result {
-        let ended = keeper.ending.until(|| keeper.is_ending.get());
-        race(ended.map(|()| Err(Errno::IO)), self.judge(ino, thread)).await.into_inner()
     }
 
     async fn judge(self: &Rc<Self>, ino: Ino, thread: u32) -> Result {

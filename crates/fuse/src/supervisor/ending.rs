@@ -48,7 +48,7 @@ pub fn wind_up(
             has_poisoned.store(true, SeqCst);
             warden.set_open(true);
         }
-        warden.fail_its_waiters(table, &[]);
+        warden.fail_its_waiters(table);
         warden.gate().inspect(|gate| answer_waiters(gate, has_poisoned.load(SeqCst)));
     });
     let (sees_all, mut written) = (device.resend().is_ok(), Set::default());

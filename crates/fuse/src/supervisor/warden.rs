@@ -64,13 +64,11 @@ impl Warden {
         }
     }
 
-    /// Call it once the daemon has gone. Those with the `spared` numbers, which are sorted, are left to the next.
-    pub fn fail_its_waiters(&self, table: &Table, spared: &[i32]) {
+    /// Call it once the daemon has gone.
+    pub fn fail_its_waiters(&self, table: &Table) {
         if table.has_waiters_in_hand.load(SeqCst) != 0 {
-            self.gate
-                .iter()
-                .for_each(|gate| gate.fail_taken(|it| spared.binary_search(&it).is_ok()));
-            table.has_waiters_in_hand.store((!spared.is_empty()).into(), SeqCst);
+            self.gate.iter().for_each(Gate::fail_taken);
+            table.has_waiters_in_hand.store(0, SeqCst);
         }
     }
 
