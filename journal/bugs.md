@@ -314,6 +314,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [shards-4](bug-shards-4-a-new-directory-was-undone.md): a recovery undid a new directory that had files in it
 - [shards-5](bug-shards-5-a-false-alarm-while-reclaiming.md): `fsck` raised an alarm while deleted files were reclaimed
 - [shards-7](bug-shards-7-mkdir-filled-a-full-shard.md): `mkdir` elsewhere used up a full shard's reserve
+- [second-2](bug-second-2-import-linked-a-new-file-to-an-old-copy.md): an import linked a new file's names to an old file's copy
 - [shares-3](bug-shares-3-a-cut-link-kept-room-taken.md): a cut link kept closed files' room taken
 - [snapshots-2 and user-5](bug-snapshots-2-a-deleted-snapshot-under-a-new-name.md): a node's `snapshots` directory answered wrongly
 - [snapshots-3, -4 and -5](bug-snapshots-3-quotas-are-judged-by-old-figures.md): quotas were judged by old figures

@@ -145,8 +145,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     Ok(pass.summarize(if args.check { "Checked" } else { "Imported" }))
 }
 
-/// The first name of an inode that was copied, and which inode its copy is, unless that failed.
-type FirstCopy = Arc<OnceLock<Option<(PathBuf, Identity)>>>;
+/// The first name of an inode that was copied, its ctime then, and which inode its copy is, unless that failed.
+type FirstCopy = Arc<OnceLock<Option<(PathBuf, Ctime, Identity)>>>;
+type Ctime = (i64, i64);
+
+fn ctime(Held { metadata, .. }: &Held) -> Ctime {
+    (metadata.ctime(), metadata.ctime_nsec())
+}
 
 /// One name of a file that has several, with the directories that it and its copy are in.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -279,13 +284,20 @@ impl Import<'_> {
         let (first, mut failure) = (self.first_copy(original), None);
         let first = first.get_or_init(|| {
             let copy = self.file(original, dir, name).map_err(|error| failure = Some(error));
-            Some((path.into(), copy.ok()?))
+            Some((path.into(), ctime(original), copy.ok()?))
         });
-        let Some((first, identity)) = first else {
+        let Some((first, first_ctime, identity)) = first else {
             return Err(failure.unwrap_or_else(|| io::Error::other("its other name failed")));
         };
         if first == path {
             return Ok(());
+        }
+        // Its number may have gone to another file meanwhile.
+        if ctime(original) != *first_ctime {
+            let copy = self.below(self.top, first)?;
+            copy::compare_attributes(original, &copy)
+                .and_then(|()| copy::compare_contents(original, &copy))
+                .map_err(|_| io::Error::other("it changed during the import; run that again"))?;
         }
         self.count_bytes(original);
         if dir.child_if_any(name)?.is_some_and(|link| link.identity() == *identity) {
@@ -348,8 +360,8 @@ impl Import<'_> {
         copy::compare_attributes(original, copy)?;
         let is_with_its_links = original.metadata.nlink() == 1 || {
             let first = self.first_copy(original);
-            let first = first.get_or_init(|| Some((path.into(), copy.identity())));
-            first.as_ref().is_some_and(|(_, identity)| *identity == copy.identity())
+            let first = first.get_or_init(|| Some((path.into(), ctime(original), copy.identity())));
+            first.as_ref().is_some_and(|(.., identity)| *identity == copy.identity())
         };
         if !is_with_its_links || !self.stands_for(copy, original) {
             return Err(io::Error::other("its copy has other hard links"));

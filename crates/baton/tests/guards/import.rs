@@ -60,6 +60,30 @@ fn a_symlink_that_is_swapped_in_leads_nowhere() {
     run(&cluster, r#"test -z "$(ls -A etc)"; test $(stat -c %a etc) != 777"#);
 }
 
+/// To the import, this looks just like a new file that has got a deleted one's inode number.
+#[test]
+fn a_later_name_is_not_linked_to_the_copy_of_other_bytes() {
+    let cluster = Cluster::up();
+    // Whichever way tmpfs lists these, the pause comes between the two names.
+    run(
+        &cluster,
+        "mkdir src; mount -t tmpfs source src; mkdir src/{one,dir,two}
+        touch src/dir/{a,b,c}; echo old >src/one/frame; ln src/one/frame src/two",
+    );
+    import_with_a_pause(&cluster, || {
+        run(
+            &cluster,
+            "cp -p src/one/frame was; echo new >src/one/frame; touch -r was src/one/frame",
+        )
+    });
+    run(
+        &cluster,
+        r#"trap 'umount -l src' EXIT
+        test "$(cat mnt/1/to/*/frame)" = old
+        baton import src mnt/0/to; baton import --check src mnt/1/to"#,
+    );
+}
+
 #[test]
 fn a_directory_is_not_handed_over_with_the_files_of_another() {
     run(
