@@ -8,7 +8,8 @@
 
 **Cause.** `Name::cookie` (`wire/src/fs.rs`) is a hash with no key, and `shard/src/state/steps.rs` refuses a collision.
 
-**Not fixed.** Only the first of these was built, with a fixed key, to see what it does to stored names. That trial showed nothing: the build was unoptimized, and calls hung on a new cluster too. It was not kept.
+**Not fixed.** Only the first of these was built, with one fixed key ("Try a keyed hash for names"), and run in the simulator. The two names could then share a directory.
+But stored disks no longer opened whole: in `crashed_disks_of_format_5_open_whole_with_equal_replicas`, `fsck` found wrong link counts. It was removed. An earlier trial on real mounts showed nothing, since its build was unoptimized and hung on a new cluster too.
 
 | Option | What stands in the way |
 |---|---|

@@ -36,7 +36,7 @@ impl Name {
     /// The name's place in a listing, from 3 up: 1 and 2 are `.` and `..`. It depends on nothing
     /// else in the directory, so a listing can resume rightly whatever has changed meanwhile.
     pub fn cookie(&self) -> u64 {
-        (xxhash_rust::xxh3::xxh3_64_with_seed(&self.0, 0x5eed_ba70) >> 1).max(3)
+        (xxhash_rust::xxh3::xxh3_64(&self.0) >> 1).max(3)
     }
 }
 
