@@ -161,6 +161,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [R8](bug-r8-reload-on-a-hung-disk.md): a reload while the disk hung ended a working mount
 - [R9](bug-r9-a-sick-nodes-mount-was-taken-for-dead.md): the mount of a node with a full or hung disk was taken for dead
 - [R10](bug-r10-three-full-disks-stop-the-tree.md): three disks that fill at once stopped the whole tree (partly open)
+- [census-1](bug-census-1-no-heir-in-a-full-cluster.md): in a full cluster, no leader could give its shards up
+- [census-2](bug-census-2-small-files-took-the-overdraft.md): small files took the room that buffered writes counted on (open)
 
 **Stalls**
 

@@ -38,8 +38,11 @@ impl Fitness {
     }
 
     pub fn is_fit(&self, now: Time) -> bool {
+        self.is_fit_but_for_room(now) && !self.room.is_cramped()
+    }
+
+    pub fn is_fit_but_for_room(&self, now: Time) -> bool {
         now >= self.unreachable_until.get().max(self.resigned_until.get())
-            && !self.room.is_cramped()
     }
 
     pub fn has_lasted(&self, now: Time) -> bool {

@@ -216,12 +216,8 @@ impl ShardRole {
 
     /// Serves the calls that need no leader here.
     fn serve_members(self: &Rc<Self>) {
-        let Surroundings { rpc, fitness, .. } = self.around.clone();
-        let host = rpc.host().clone();
-        rpc.serve(move |_, Offer { is_urgent }| {
-            let now = host.now();
-            std::future::ready(fitness.is_fit(now) && (is_urgent || fitness.has_lasted(now)))
-        });
+        let (rpc, role) = (self.around.rpc.clone(), self.clone());
+        rpc.serve(move |from, offer: Offer| std::future::ready(role.accepts(from.node, &offer)));
         relays::serve(&rpc);
         relay::serve_for::<ReadPast>(&rpc, &[Role::Mount, Role::Admin]);
 
@@ -271,6 +267,18 @@ impl ShardRole {
 
         let role = self.clone();
         self.around.rpc.serve(move |from, ResignShards| role.clone().resign(from));
+    }
+
+    /// In a full cluster every node is cramped. One that still follows its groups is better than a leader
+    /// that is not serving, and the shard cannot bounce back, since nothing is offered to such a node.
+    fn accepts(&self, leader: NodeId, offer: &Offer) -> bool {
+        let Surroundings { rpc, map, fitness, .. } = &self.around;
+        let now = rpc.host().now();
+        let is_last_resort = map.get().nodes.get(&leader).is_some_and(|info| !info.is_serving())
+            && fitness.is_fit_but_for_room(now)
+            && !self.groups.is_starved()
+            && !self.groups.has_hollow();
+        (fitness.is_fit(now) || is_last_resort) && (offer.is_urgent || fitness.has_lasted(now))
     }
 
     async fn resign(self: Rc<Self>, from: Address) {

@@ -1,6 +1,9 @@
 //! Sums up the cluster for an operator.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use baton_host::Time;
 
@@ -21,6 +24,8 @@ use crate::{
 
 /// The rate of copying is averaged over this many samples.
 const SAMPLES: usize = 8;
+/// A shard whose leader has been silent for this long is not merely between two leaders.
+const SUCCESSION_MAX: Duration = Duration::from_secs(30);
 
 /// Recent samples of how much is left to copy.
 #[derive(Default)]
@@ -113,11 +118,14 @@ pub fn status(
     let leaderless_shards = map.shards.len() - map.shards.iter().filter(is_led).count();
     let steady = state.groups().all(|(group, seats)| state.is_steady(group, seats))
         && map.trios.values().flat_map(|trio| &trio.members).all(|member| member.complete);
+    let is_long_gone = |node| !in_touch(&node) && roster.silence(node) >= SUCCESSION_MAX;
     Status {
-        safety: if lost_trios.is_empty() {
-            safety(&groups_by_voters, &trios_by_copies)
-        } else {
+        safety: if !lost_trios.is_empty() {
             Safety::Lost
+        } else if map.shards.values().filter_map(|info| info.leader).any(is_long_gone) {
+            Safety::Unavailable
+        } else {
+            safety(&groups_by_voters, &trios_by_copies)
         },
         level: state.map().level,
         ready: leaderless_shards == 0,

@@ -2,21 +2,24 @@
 
 use baton_sim::name;
 use baton_wire::{
-    Errno, Ino, NodeId,
-    admin::Safety,
+    Call, Errno, Ino, NodeId,
+    admin::{Safety, SetStanding},
     fs::{Kind, Name, RenameMode},
+    map::Standing,
+    store::PutChunk,
 };
-use baton_world::DiskFaults;
+use baton_world::{DiskFaults, Verdict};
 use futures::future::join_all;
 
 use crate::{copies::FIRST_IMAGE, script::*};
 
 const PROGRAMS: usize = 40;
+const SMALL_DISK: u64 = 48 << 20;
 
 /// Each program fills a directory with small files until it is refused. Gives their listings.
 async fn fill_with_small_files(s: &Stage) -> Vec<(Ino, Vec<Name>)> {
     for node in (0..5).map(NodeId) {
-        s.world.set_disk_faults(node, DiskFaults { capacity: 48 << 20, ..Default::default() });
+        s.world.set_disk_faults(node, DiskFaults { capacity: SMALL_DISK, ..Default::default() });
     }
     s.world.sleep(5 * SECOND).await;
     let fill = async |program: usize| {
@@ -140,6 +143,57 @@ fn longer_names_do_not_stop_a_full_cluster() {
         }
         assert_eq!(s.b.list(ROOT).await.unwrap().len(), PROGRAMS);
         empty_and_save(s, listings[..PROGRAMS / 4].to_vec()).await;
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_in_a_full_cluster_gives_its_shards_up() {
+    play_once(0, async |s| {
+        let listings = fill_with_small_files(s).await;
+        s.world.sleep(10 * SECOND).await;
+        let (victim, latency) = (s.leader_of(listings[0].0).await, 60 * MINUTE..60 * MINUTE);
+        let faults = DiskFaults { latency, capacity: SMALL_DISK, ..Default::default() };
+        s.world.set_disk_faults(victim, faults);
+        s.within(MINUTE, s.until(|it| it.nodes[victim.0 as usize].shards_led == 0)).await;
+        let (dir, files) = &listings[0];
+        for file in files {
+            assert_eq!(s.a.remove(*dir, file, false).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn a_leader_in_maintenance_in_a_full_cluster_gives_its_shards_up_and_they_stay_put() {
+    play_once(0, async |s| {
+        fill_with_small_files(s).await;
+        s.world.sleep(10 * SECOND).await;
+        let node = s.leader_of(ROOT).await;
+        s.ask(SetStanding { node, standing: Standing::Maintenance }).await.unwrap();
+        s.within(MINUTE, s.until(|it| it.nodes[node.0 as usize].shards_led == 0)).await;
+        s.world.sleep(30 * SECOND).await;
+        let terms = async || Vec::from_iter(s.map().await.shards.values().map(|it| it.term));
+        let before = terms().await;
+        s.world.sleep(30 * SECOND).await;
+        assert_eq!(terms().await, before);
+    });
+}
+
+/// An open bug: the shards grow into the stores' overdraft.
+#[test]
+fn a_write_that_has_returned_is_saved_though_small_files_then_fill_the_cluster() {
+    play_once(0, async |s| {
+        for node in (0..5).map(NodeId) {
+            s.world
+                .set_disk_faults(node, DiskFaults { capacity: SMALL_DISK, ..Default::default() });
+        }
+        let (ino, handle) = s.b.create(ROOT, &name("frame"), 0).await.unwrap();
+        s.world.sleep(5 * SECOND).await;
+        s.intercept(Verdict::Drop, |it| it.method() == PutChunk::METHOD);
+        s.within(SECOND, s.b.write(ino, handle, 0, big(1))).await.unwrap();
+        fill_with_small_files(s).await;
+        s.release();
+        assert_eq!(s.b.close(handle).await, Ok(()), "{:?}", free(s));
+        assert_eq!(s.c.get(ino).await.unwrap(), big(1));
     });
 }
 

@@ -5,6 +5,7 @@ use std::{cell::Cell, time::Duration};
 use baton_sim::{Mount, name};
 use baton_wire::{
     Errno, Ino, NodeId,
+    admin::Safety,
     fs::{Lock, LockFamily, LockMode, RenameMode},
     shard::{Change, Submit},
 };
@@ -139,5 +140,21 @@ fn a_lock_is_free_once_it_has_been_closed_on_such_a_node() {
             s.release();
         };
         assert_eq!(join(s.b.lock(rival, flock, Duration::ZERO), deliver).await.0, Ok(()));
+    });
+}
+
+#[test]
+fn a_shard_that_such_a_node_cannot_give_up_counts_as_unavailable() {
+    /// The method of `Offer`, which is private to the shards.
+    const OFFER: u16 = 604;
+    play_once(0, async |s| {
+        let (node, latency) = (s.leader_of(ROOT).await, 60 * MINUTE..60 * MINUTE);
+        s.intercept(Verdict::Drop, move |it| it.from.node == node && it.method() == OFFER);
+        s.world.set_disk_faults(node, DiskFaults { latency, ..DiskFaults::default() });
+        s.world.sleep(MINUTE).await;
+        let status = s.status().await;
+        assert_eq!((status.ready, status.safety), (false, Safety::Unavailable));
+        s.release();
+        s.within(MINUTE, s.until(|it| it.ready && it.safety == Safety::Degraded)).await;
     });
 }
