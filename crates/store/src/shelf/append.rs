@@ -52,8 +52,6 @@ pub struct Lanes {
     running: usize,
     /// The bytes of those lanes' batches.
     writing: u64,
-    /// The bytes that have been let into the overdraft since the disk last had room.
-    overdrawn: u64,
     /// Where each segment that is open but idle goes on.
     idle: Vec<Tail>,
     unused: SegmentId,
@@ -70,7 +68,6 @@ impl Lanes {
             queue: VecDeque::new(),
             running: 0,
             writing: 0,
-            overdrawn: 0,
             idle: Vec::new(),
             unused,
             last_finished: Time::default(),
@@ -185,9 +182,6 @@ impl Shelf {
         if has_run_out && !is_full {
             self.0.lanes.borrow_mut().has_run_out = false;
         }
-        if !is_full {
-            self.0.lanes.borrow_mut().overdrawn = 0;
-        }
         is_full
     }
 
@@ -196,13 +190,9 @@ impl Shelf {
             let (disk, (done, written)) = (self.0.host.disk(), oneshot::channel());
             let (bytes, beside) = (bytes_of(&batch), self.0.lanes.borrow().writing);
             self.0.lanes.borrow_mut().writing += bytes;
-            let draws = matches!(site, Site::Tail(_)) && batch.iter().any(|it| it.may_overdraw);
-            let drawn = if draws { bytes } else { 0 };
-            self.0.lanes.borrow_mut().overdrawn += drawn;
-            let overdrawn = draws.then(|| self.0.lanes.borrow().overdrawn);
             self.0.host.run_blocking(Box::new(move || {
                 let batch = without_garbled(batch);
-                let outcome = write(&*disk, site, &batch, beside, overdrawn);
+                let outcome = write(&*disk, site, &batch, beside);
                 let unwanted = outcome.as_ref().ok().map(|written| written.unwanted_pages(&batch));
                 let _ = done.send((outcome, batch));
                 // This takes 0.1 to 0.4 ms for each MiB, so the writer does not wait for it.
@@ -214,10 +204,6 @@ impl Shelf {
             self.0.host.spawn(async move {
                 let Ok((outcome, batch)) = written.await else { return };
                 shelf.0.lanes.borrow_mut().writing -= bytes;
-                if outcome.is_err() {
-                    let mut lanes = shelf.0.lanes.borrow_mut();
-                    lanes.overdrawn = lanes.overdrawn.saturating_sub(drawn);
-                }
                 let answer = shelf.finish(site, outcome);
                 for waiting in batch {
                     let _ = waiting.done.send(answer);
@@ -298,15 +284,6 @@ pub fn is_nearly_full(space: Space) -> bool {
     space.free < reserve + reserve.min(CHUNK_MAX as u64)
 }
 
-/// What buffered writes must leave free, if they would then have `taken` so much since the store last had room.
-///
-/// The shards grow into the reserve too, until half of it is left. That must not use the overdraft up, so
-/// it then comes out of the other half.
-fn kept_from_overdraft(capacity: u64, taken: u64) -> u64 {
-    let (reserve, overdraft) = (reserve(capacity), overdraft(capacity));
-    if taken <= overdraft { reserve / 2 - overdraft } else { reserve - overdraft }
-}
-
 pub fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
@@ -333,27 +310,20 @@ fn bytes_of(batch: &[Waiting]) -> u64 {
     batch.iter().map(|waiting| waiting.image.len() as u64).sum()
 }
 
-/// Makes the batch durable. Other lanes are writing so many bytes `beside` it. If it may overdraw,
-/// `overdrawn` is what has been taken of the overdraft, with this batch.
+/// Makes the batch durable. Other lanes are writing so many bytes `beside` it.
 ///
 /// The file is opened afresh each time. That notices if it has been deleted, and Linux reports a
 /// write-back error once to each open file, so no other sync can swallow one that is ours.
-fn write(
-    disk: &dyn Disk,
-    site: Site,
-    batch: &[Waiting],
-    beside: u64,
-    overdrawn: Option<u64>,
-) -> Result<Written, Setback> {
+fn write(disk: &dyn Disk, site: Site, batch: &[Waiting], beside: u64) -> Result<Written, Setback> {
     let images: Vec<_> = batch.iter().map(|waiting| waiting.image.clone()).collect();
     let chunks = batch.iter().map(|waiting| waiting.chunk);
     let (chunks, tail): (Vec<_>, _) = match site {
         Site::Vacancy(place) => (chunks.map(|chunk| (chunk, place)).collect(), None),
         Site::Tail(mut tail) => {
             let space = disk.space().map_err(Setback::Failed)?;
-            let must_stay_free = match overdrawn {
-                Some(taken) => kept_from_overdraft(space.total, taken),
-                None => reserve(space.total) + beside,
+            let must_stay_free = match batch.iter().any(|waiting| waiting.may_overdraw) {
+                true => reserve(space.total) - overdraft(space.total),
+                false => reserve(space.total) + beside,
             };
             if space.free < must_stay_free + bytes_of(batch) {
                 return Err(Setback::Reserve);
