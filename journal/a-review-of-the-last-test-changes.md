@@ -11,3 +11,6 @@ The rule is that a wrong test is replaced by one as strict.
 | brim-2's and N12's tests became expected failures | Their assertions are unchanged, and both bugs were reopened. So CI no longer notices if the mended part of N12's case breaks again; brim-2's has a new test. |
 | New tests of quotas, long paths, holes, the backup and failed syncs | Each asserts its outcome, and none replaces another. The one of recounts drops its result, but its limit of 3 s panics. |
 | The count of eBPF programs in a reload | Stricter: all three must be new. |
+
+Three later changes were read too. `scripts/test-upgrade` compares imported atimes exactly again. The test of a file that is too long for the vault now also wants its old copy gone,
+though that copy is now a directory and no longer a small file. The test of a second lapse is new, and an expected failure, so its set-up replaced nothing that guarded.
