@@ -317,6 +317,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [shards-5](bug-shards-5-a-false-alarm-while-reclaiming.md): `fsck` raised an alarm while deleted files were reclaimed
 - [shards-7](bug-shards-7-mkdir-filled-a-full-shard.md): `mkdir` elsewhere used up a full shard's reserve
 - [second-2](bug-second-2-import-linked-a-new-file-to-an-old-copy.md): an import linked a new file's names to an old file's copy
+- [second-5](bug-second-5-import-into-a-read-only-directory.md): a user's import could not catch up in a read-only directory
+- [second-6](bug-second-6-a-false-end-after-a-reload.md): `copy_file_range` reported a false end after a reload
 - [shares-3](bug-shares-3-a-cut-link-kept-room-taken.md): a cut link kept closed files' room taken
 - [snapshots-2 and user-5](bug-snapshots-2-a-deleted-snapshot-under-a-new-name.md): a node's `snapshots` directory answered wrongly
 - [snapshots-3, -4 and -5](bug-snapshots-3-quotas-are-judged-by-old-figures.md): quotas were judged by old figures

@@ -32,6 +32,9 @@ pub struct Handover {
     /// The open files that the kernel has under one name, and its hash. Their renames need no spare id.
     #[serde(with = "baton_wire::Since::<8>")]
     only_names: Vec<(Ino, u64)>,
+    /// The start and end of the bytes that a lapse has hidden in each open file.
+    #[serde(with = "baton_wire::Since::<8>")]
+    hidden: Vec<(Ino, u64, u64)>,
 }
 
 impl Handover {
@@ -67,8 +70,19 @@ impl Handover {
             }
         }
         let (victims, retries) = (Victims::after_crash(entries), Retries::after_crash(last_tries));
-        let (twins, only_names) = Default::default();
-        Self { door, inodes, nodes, twins, victims, retries, callers, sure_until: 0, only_names }
+        let (twins, only_names, hidden) = Default::default();
+        Self {
+            door,
+            inodes,
+            nodes,
+            twins,
+            victims,
+            retries,
+            callers,
+            sure_until: 0,
+            only_names,
+            hidden,
+        }
     }
 }
 
@@ -118,6 +132,7 @@ impl Caches {
             only_names: open
                 .filter_map(|(ino, it)| Some((*ino, it.aliases.only_name()?)))
                 .collect(),
+            hidden: self.doubts.borrow().hand_over().filter(|_| has_level_8).collect(),
         }
     }
 
@@ -132,7 +147,9 @@ impl Caches {
             callers,
             sure_until,
             only_names,
+            hidden,
         } = from;
+        self.doubts.get_mut().take_over(hidden);
         self.doubts.get_mut().inherited_until = baton_host::Time(sure_until);
         self.doubts.get_mut().may_measure = self.watch.get_mut().inherited_clear_gate();
         twins.take_over();

@@ -24,7 +24,7 @@ pub struct Doubts {
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
     /// that the latest lapse has hidden.
     moved: Map<Ino, Range<u64>>,
-    /// The kernel's sizes as a crash left them, until the first refresh.
+    /// The sizes that calls went by under the last daemon, until the first refresh.
     measured: Map<Ino, u64>,
     pub(crate) may_measure: bool,
     writers: Map<Ino, Writers>,
@@ -33,6 +33,20 @@ pub struct Doubts {
     callers: Map<Ino, Map<u32, u64>>,
     /// Until then other nodes were bound to wait for the last daemon.
     pub(crate) inherited_until: Time,
+}
+
+impl Doubts {
+    /// A call that is still at the gate may have taken its size before the last daemon's refresh.
+    pub(crate) fn hand_over(&self) -> impl Iterator<Item = (Ino, u64, u64)> {
+        self.moved.iter().filter(|(_, it)| !it.is_empty()).map(|(ino, it)| (*ino, it.start, it.end))
+    }
+
+    pub(crate) fn take_over(&mut self, hidden: Vec<(Ino, u64, u64)>) {
+        for (ino, start, end) in hidden {
+            self.moved.insert(ino, start..end);
+            self.measured.insert(ino, start);
+        }
+    }
 }
 
 struct Doubt {

@@ -581,6 +581,33 @@ fn copy_file_range_during_a_lapse_reports_no_old_end() {
     assert_eq!((copied(&file, Some(3)), copied(&file, Some(6))), (Ok(3), Ok(0)));
 }
 
+/// The wind-down leaves most of these calls at the gate, for the next daemon to judge.
+#[test]
+fn copy_file_range_reports_no_old_end_after_a_reload_during_a_lapse() {
+    const WORKSTATION: usize = 5;
+    let cluster = Cluster::up_with(&["--nodes", "5", "--mounts", "6"]);
+    let [here, there] = [WORKSTATION, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (file, copy) =
+        (File::open(&here).unwrap(), File::create(here.with_extension("copy")).unwrap());
+    let copied = || rustix::fs::copy_file_range(&file, Some(&mut 3), &copy, Some(&mut 0), 100);
+    cluster.dev("isolate", &[&WORKSTATION.to_string()]);
+    let writer = writer(&there);
+    writer.write_all_at(b"new", 3).and_then(|()| writer.sync_data()).unwrap();
+    signal(cluster.pid(WORKSTATION), libc::SIGHUP);
+    thread::sleep(baton_wire::timing::WINDOW / 2);
+    thread::scope(|scope| {
+        let copies = Vec::from_iter((0..200).map(|_| scope.spawn(copied)));
+        thread::sleep(baton_wire::timing::WINDOW / 2);
+        cluster.dev("heal", &[]);
+        for outcome in copies.into_iter().map(|it| it.join().unwrap()) {
+            assert!(matches!(outcome, Ok(3) | Err(rustix::io::Errno::PERM)), "{outcome:?}");
+        }
+    });
+    within(PATIENT, || is_open(cluster.pid(WORKSTATION)).then_some(()));
+    assert_eq!(copied(), Ok(3));
+}
+
 /// Each of some threads has a file of three bytes, and an empty one to copy it into. They begin while the node
 /// is stopped, and after another has made that six. So some go on while the gate is still shut for the rest.
 fn check_copies(copy: impl Fn(&File, &File) -> io::Result<()> + Sync) {
