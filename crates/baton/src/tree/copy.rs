@@ -193,9 +193,12 @@ pub fn opens_up(original: &Held, copy: &Held) -> bool {
 }
 
 /// Shuts out of a directory's copy whoever the original shuts out, before anything is put there.
+/// Its owner can write to it until it is given its [`attributes`].
 pub fn narrow(original: &Held, copy: &Held) -> io::Result<()> {
     let (wanted, found) = (&original.metadata, &copy.metadata);
-    if access_difference(original, copy).is_none() {
+    let shuts_us_out =
+        !keeps_owners() && found.uid() == geteuid().as_raw() && found.mode() & 0o700 != 0o700;
+    if access_difference(original, copy).is_none() && !shuts_us_out {
         return Ok(());
     }
     if changes_hands(original, copy) && found.uid() != 0 {

@@ -85,6 +85,17 @@ fn a_later_name_is_not_linked_to_the_copy_of_other_bytes() {
 }
 
 #[test]
+fn a_users_import_catches_up_in_a_read_only_directory() {
+    run(
+        &Cluster::up(),
+        "cp $(which baton) .; mkdir -p src/final mnt/0/home; echo one >src/final/one; chmod 555 src/final
+        chown -R $user src mnt/0/home; as_user ./baton import src mnt/0/home/to
+        echo two >src/final/two; as_user ./baton import src mnt/0/home/to
+        diff -r src mnt/1/home/to; test $(stat -c %a mnt/1/home/to/final) = 555",
+    );
+}
+
+#[test]
 fn a_directory_is_not_handed_over_with_the_files_of_another() {
     run(
         &Cluster::up(),
