@@ -7,7 +7,7 @@
 **Cause.** Such a call has cut its length to the old size before it comes to the gate, so the daemon must refuse it ([K3](bug-k3-old-size-and-pages.md)). A wind-down leaves calls in the gate's queue while its refresh raises the size.
 The note of which bytes had been hidden was not handed over, so the next daemon let those calls through.
 
-**Fix.** From level 8 the handover has that note, and the next daemon's first refresh keeps its start. The copies give `EPERM`, as they do with no reload.
+**Fix.** From level 8 the handover has that note [if calls are left at the gate](bug-last-1-an-old-lapse-was-handed-over.md), and the next daemon's first refresh keeps its start. The copies give `EPERM`, as they do with no reload.
 
 **Options.** The wind-down could wait for an empty queue, but busy readers would then hold a reload up.
 

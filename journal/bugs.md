@@ -268,6 +268,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [L1+a](bug-l1-a-tripwire-for-syncfs.md): `syncfs` missed stores, and saved nothing before Linux 6.16 (partly open)
 - [L1+a](bug-l1-a-bell-for-sync.md): plain `sync` does not wait (tried, and removed)
 - [L1+b](bug-l1-syncfs-with-no-sure-barrier.md): `syncfs` with no sure barrier (partly open)
+- [last-1, last-2](bug-last-1-an-old-lapse-was-handed-over.md): the note of an old lapse misled the next daemon
 - [ledger-1](bug-ledger-1-a-purge-had-no-way-round-a-cut.md): one cut link hung `msync` on other nodes
 - [ledger-2](bug-ledger-2-snapshots-beside-a-cut-link.md): one cut link makes snapshots unreadable on a node
 - [ledger-3](bug-ledger-3-an-open-at-a-crash-left-a-handle.md): an `open` under way at a crash left a handle for good

@@ -32,7 +32,7 @@ pub struct Handover {
     /// The open files that the kernel has under one name, and its hash. Their renames need no spare id.
     #[serde(with = "baton_wire::Since::<8>")]
     only_names: Vec<(Ino, u64)>,
-    /// The start and end of the bytes that a lapse has hidden in each open file.
+    /// The start and end of the bytes that a lapse has hidden in each open file, if calls are left at the gate.
     #[serde(with = "baton_wire::Since::<8>")]
     hidden: Vec<(Ino, u64, u64)>,
 }
@@ -117,7 +117,7 @@ impl Caches {
             .any(|threads| threads.is_busy())
     }
 
-    pub fn hand_over(&self) -> Handover {
+    pub fn hand_over(&self, has_calls_at_gate: bool) -> Handover {
         let (inodes, has_level_8) = (self.inodes.borrow(), self.host.level().get() >= Level(8));
         let open = inodes.iter().filter(|(_, it)| has_level_8 && it.handles > 0);
         Handover {
@@ -132,7 +132,12 @@ impl Caches {
             only_names: open
                 .filter_map(|(ino, it)| Some((*ino, it.aliases.only_name()?)))
                 .collect(),
-            hidden: self.doubts.borrow().hand_over().filter(|_| has_level_8).collect(),
+            hidden: self
+                .doubts
+                .borrow()
+                .hand_over()
+                .filter(|_| has_level_8 && has_calls_at_gate)
+                .collect(),
         }
     }
 

@@ -24,8 +24,10 @@ pub struct Doubts {
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
     /// that the latest lapse has hidden.
     moved: Map<Ino, Range<u64>>,
-    /// The sizes that calls went by under the last daemon, until the first refresh.
+    /// The kernel's sizes as a crash left them, until the first refresh.
     measured: Map<Ino, u64>,
+    /// The least sizes that the calls which the last daemon left at the gate may have taken, until then too.
+    taken: Map<Ino, u64>,
     pub(crate) may_measure: bool,
     writers: Map<Ino, Writers>,
     losses: losses::Losses,
@@ -44,7 +46,7 @@ impl Doubts {
     pub(crate) fn take_over(&mut self, hidden: Vec<(Ino, u64, u64)>) {
         for (ino, start, end) in hidden {
             self.moved.insert(ino, start..end);
-            self.measured.insert(ino, start);
+            self.taken.insert(ino, start);
         }
     }
 }
@@ -131,6 +133,7 @@ impl Caches {
         let size = self.with_inode(ino, |inode| inode.told().size).unwrap_or_default();
         let mut doubts = self.doubts.borrow_mut();
         let least = doubts.measured.remove(&ino).unwrap_or(sizes.0);
+        let least = doubts.taken.remove(&ino).map_or(least, |taken| taken.min(least));
         if due <= self.host.now() && (sizes != (size, size) || doubts.moved.contains_key(&ino)) {
             doubts.moved.insert(ino, least..size);
         }
@@ -147,6 +150,7 @@ impl Caches {
         let mut doubts = self.doubts.borrow_mut();
         doubts.moved.remove(&ino);
         doubts.measured.remove(&ino);
+        doubts.taken.remove(&ino);
         if let Some(writers) = doubts.writers.get_mut(&ino) {
             writers.forget_doubt();
             self.publish_due(ino, writers);

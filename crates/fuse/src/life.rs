@@ -439,7 +439,9 @@ impl Mount {
             snapshots.filter(|_| level >= Level(8)).and_then(SnapshotMount::hand_over).unzip();
         let handover = Handover {
             features: self.caches.features,
-            caches: self.caches.hand_over(),
+            caches: self
+                .caches
+                .hand_over(self.filesystem.gatekeeper.iter().any(Gatekeeper::has_waiters)),
             handles: self.filesystem.hand_over(),
             client: self.client.hand_over(),
             requests: self.session.unanswered(),

@@ -608,6 +608,49 @@ fn copy_file_range_reports_no_old_end_after_a_reload_during_a_lapse() {
     assert_eq!(copied(), Ok(3));
 }
 
+/// The file grows from six bytes to nine in a lapse, and `change` follows. Gives what a copy from this
+/// offset finds if it begins during a later restart, after `meanwhile`.
+fn copy_in_a_later_restart(
+    change: impl FnOnce(&File),
+    meanwhile: impl FnOnce(&File),
+    mut offset: u64,
+) -> rustix::io::Result<usize> {
+    let scene = Scene::new();
+    fs::write(&scene.there, "oldold").unwrap();
+    let (file, target) = (File::open(&scene.here).unwrap(), scene.here.with_extension("copy"));
+    let (copy, writer) = (File::create(target).unwrap(), writer(&scene.there));
+    assert_eq!(scene.after_growth(b"new", || sent(&file, 6, 100)).unwrap(), b"new");
+    scene.await_open_gate();
+    change(&writer);
+    writer.sync_data().unwrap();
+    file.metadata().unwrap();
+    let daemon = scene.cluster.pid(NODE);
+    signal(daemon, libc::SIGUSR2);
+    within(PATIENT, || fs::read_link(format!("/proc/{daemon}/exe")).is_err().then_some(()));
+    thread::sleep(baton_wire::timing::WINDOW);
+    meanwhile(&writer);
+    writer.sync_data().unwrap();
+    thread::scope(|scope| {
+        let copying = scope.spawn(|| {
+            rustix::fs::copy_file_range(&file, Some(&mut offset), &copy, Some(&mut 0), 100)
+        });
+        scene.cluster.dev("restart", &[&NODE.to_string()]);
+        copying.join().unwrap()
+    })
+}
+
+#[test]
+fn an_earlier_lapse_does_not_fail_a_copy_in_a_restart() {
+    assert_eq!(copy_in_a_later_restart(|_| (), |_| (), 6), Ok(3));
+}
+
+#[test]
+fn an_earlier_lapse_does_not_hide_that_a_shortened_file_has_grown_in_a_restart() {
+    let grow = |file: &File| file.write_all_at(b"new", 3).unwrap();
+    let outcome = copy_in_a_later_restart(|file| file.set_len(3).unwrap(), grow, 3);
+    assert!(matches!(outcome, Ok(3) | Err(rustix::io::Errno::PERM)), "{outcome:?}");
+}
+
 /// Each of some threads has a file of three bytes, and an empty one to copy it into. They begin while the node
 /// is stopped, and after another has made that six. So some go on while the gate is still shut for the rest.
 fn check_copies(copy: impl Fn(&File, &File) -> io::Result<()> + Sync) {

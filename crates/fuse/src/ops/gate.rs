@@ -99,6 +99,10 @@ impl Gatekeeper {
         self.is_up.get()
     }
 
+    pub fn has_waiters(&self) -> bool {
+        self.gate.get_ref().has_waiters()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_hand.get() == 0
     }
