@@ -50,3 +50,18 @@ The same method, at "Record what came of the leads on the operator's tools". No 
 | `stream`, MB/s read | 1,216, 3,248, 3,550 | 2,564, 3,612, 3,698 |
 
 Appends are 32% slower. A paced task's median is 12% longer, though the ranges touch. The end of [lasting absences](lasting-absences.md) could explain that; it was not timed alone. The rest is within the noise.
+
+## With the last fixes
+
+The same method, four times each, at "Group the changelog's fixes by subject". No run had an error or a wrong answer. In half of the runs the machine's processors waited over a minute in all for the host's.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `shot`, flat out, tasks a second | 107, 133, 103, 94 | 79, 72, 57, 101 |
+| `shot`, paced, median ms | 68, 58, 74, 58 | 70, 77, 79, 64 |
+| `shot`, paced, p99 ms | 245, 85, 116, 85 | 100, 212, 116, 87 |
+| `append`, a second | 3,235, 3,379, 2,533, 3,530 | 2,156, 693, 2,046, 2,404 |
+| `stream`, MB/s over the whole run | 278, 324, 281, 320 | 303, 270, 438, 476 |
+
+Flat out looked 28% slower, which no earlier comparison had shown. So that row was run alone, eight times each for 25 s, two commits later: 112, 95, 105, 131, 130, 126, 99 and 136 for 0.3.0, against 153, 115, 145, 123, 139, 148, 117 and 121.
+The two results disagree, and neither shows a cost. Appends are 36% slower. The paced median has now been 12 to 16% longer twice.
