@@ -27,3 +27,14 @@ A first form of the first had a round trip of 0.2 s and no lock, and passed with
 
 **What is left.** An outside tester of waits (a model) traced the same cause (tally-4), with the cluster and 48 busy programs on two cores, beside 2,000 idle threads. That case no longer hangs, but in its one run the longest call took 13.8 s, against its limit of 10 s.
 An exchange and an `rmdir` that cross can still each have a lock that the other's following needs, and only the 2 s for a kept lock part them.
+
+## It came back
+
+One run of the trial `a_pause_of_five_seconds_costs_no_error` (`BATON_SEED=4449054211845057958`) had the same hang, with no fault, on cores that another load shared. It is open.
+Node 1 exchanged two directories between two parents. The exchange was committed, and within 0.1 s nodes 2 and 3 each removed one of the two. All three calls then waited for 53 s, as did the calls behind their locks.
+Node 2's kernel did not make way for the exchange, and node 1's made way for neither removal. They ended only when the trial paused node 2, which was then no longer waited for. No answer was wrong.
+
+Which step of the following waited, without counting towards the 2 s for a kept lock, is not known. A build that logs each slow step was run on nine clusters, for 60 or 100 s each, on one to eight cores.
+Twelve programs on four mounts made, removed, opened and exchanged two directories in two parents. It did not hang.
+
+A mount could answer every push once a change of its own has waited 10 s. That was not built: it would end the circle, but also leave `getcwd` old beside any slow change.
