@@ -30,11 +30,21 @@ An exchange and an `rmdir` that cross can still each have a lock that the other'
 
 ## It came back
 
-One run of the trial `a_pause_of_five_seconds_costs_no_error` (`BATON_SEED=4449054211845057958`) had the same hang, with no fault, on cores that another load shared. It is open.
+One run of the trial `a_pause_of_five_seconds_costs_no_error` (`BATON_SEED=4449054211845057958`) had the same hang, with no fault, on cores that another load shared.
 Node 1 exchanged two directories between two parents. The exchange was committed, and within 0.1 s nodes 2 and 3 each removed one of the two. All three calls then waited for 53 s, as did the calls behind their locks.
 Node 2's kernel did not make way for the exchange, and node 1's made way for neither removal. They ended only when the trial paused node 2, which was then no longer waited for. No answer was wrong.
 
-Which step of the following waited, without counting towards the 2 s for a kept lock, is not known. A build that logs each slow step was run on nine clusters, for 60 or 100 s each, on one to eight cores.
-Twelve programs on four mounts made, removed, opened and exchanged two directories in two parents. It did not hang.
+**How it was traced.** Twelve programs on four mounts made, removed, opened and exchanged two directories in two parents, on a build that logs each slow step of a following.
+Most clusters had one core. Four of 25 hung, in 31 minutes in all. Each time a round had been held for "0 s" for a minute, in none of the steps that were logged, and the one stack that was taken had a thread of ours in `lookup_slow`.
 
-A mount could answer every push once a change of its own has waited 10 s. That was not built: it would end the circle, but also leave `getcwd` old beside any slow change.
+**Cause.** A round ends with a lookup of the directory's path, which can wait for a parent's lock. News of another move at that point stopped the clock of that wait, on the assumption that the round would end at once.
+That holds for the step before, but the lookup cannot be called off. So the 2 s for a kept lock never passed, and two mounts waited for each other.
+
+**Fix.** The first such news restarts the clock, and later news leaves it alone (`Following::move_on`). With that, none of 32 clusters hung, in 63 minutes in all. The longest call took 8.3 s.
+
+| Option | Why not |
+|---|---|
+| Answer every push once a change of the mount's own has waited 10 s | It would end any circle, but also leave `getcwd` old beside any slow change. |
+| Let the next round begin beside the old lookup | That lookup has an old path, and could drop the name that the next round gives. |
+
+**Test.** `a_round_that_is_stuck_in_its_last_lookup_counts_as_held_from_the_first_news`, a unit test, which fails under the old rule. No test forces the order on real mounts; the fault trials can meet it.

@@ -59,6 +59,15 @@ impl Following {
     pub fn held_for(&self, now: Time) -> Duration {
         self.held_since.map_or(Duration::ZERO, |since| now - since)
     }
+
+    /// What a round that has placed it has waited for was no lock that the new move needs. But the rest of that
+    /// wait counts: the round's last lookup cannot be called off, and the next round has to wait for it.
+    fn move_on(&mut self, now: Time) {
+        if self.is_placed && !self.has_moved_on {
+            self.held_since = self.held_since.map(|_| now);
+        }
+        self.has_moved_on = true;
+    }
 }
 
 /// While it lives, a lookup has not been answered.
@@ -93,14 +102,12 @@ impl Caches {
         followed.entry(ino).or_default().is_due = true;
     }
 
-    /// The same for one that has been seen to be elsewhere. A round that has placed it already ends, and its
-    /// wait does not count: that was for no lock that this move needs.
+    /// The same for one that has been seen to be elsewhere. A round that has placed it already ends as soon as it can.
     pub fn follow_anew(&self, ino: Ino) {
         self.start_following(ino);
         let Places { followed, changed, .. } = &mut *self.places.borrow_mut();
         if let Some(it) = followed.get_mut(&ino) {
-            it.has_moved_on = true;
-            it.held_since = it.held_since.filter(|_| !it.is_placed);
+            it.move_on(self.host.now());
             changed.notify();
         }
     }
@@ -346,5 +353,21 @@ impl Caches {
             let answered = self.places.borrow().answered.wait();
             answered.await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_that_is_stuck_in_its_last_lookup_counts_as_held_from_the_first_news() {
+        let after = |seconds| Time(0) + Duration::from_secs(seconds);
+        let mut it =
+            Following { is_placed: true, held_since: Some(after(0)), ..Default::default() };
+        it.move_on(after(5));
+        assert_eq!(it.held_for(after(5)), Duration::ZERO);
+        it.move_on(after(6));
+        assert_eq!(it.held_for(after(8)), Duration::from_secs(3));
     }
 }
