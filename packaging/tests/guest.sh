@@ -90,7 +90,8 @@ UNIT
   esac
 }
 
-boot=1 failure=
+name=$(</sys/class/dmi/id/product_name) boot=1 failure= place=(--mount /mnt/farm)
+[[ $name != nfs-* ]] || place=(--mount /srv/farm --export /)
 trap 'failure="$BASH_COMMAND, at lines $LINENO ${BASH_LINENO[*]} of ${BASH_SOURCE[*]}"' ERR
 trap 'end $?' EXIT
 if [ -e /usr/bin/baton ]; then
@@ -106,7 +107,7 @@ else
   sed -i 's/^endpoint.*/endpoint = "127.0.0.2:447"/' /srv/first/node.toml
   baton invite --workstations --config /srv/first/node.toml >/run/invitation 2>&1 &
   eventually grep -qE '[0-9a-f]{64}' /run/invitation
-  grep -oE '[0-9a-f]{64}' /run/invitation | baton join 127.0.0.2:448 --address 127.0.0.1:7447 --mount /mnt/farm
+  grep -oE '[0-9a-f]{64}' /run/invitation | baton join 127.0.0.2:448 --address 127.0.0.1:7447 "${place[@]}"
 fi
 # shellcheck source=/dev/null
-. "/tests/$(</sys/class/dmi/id/product_name).test"
+. "/tests/$name.test"

@@ -17,7 +17,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 
-use self::cluster::Cluster;
+pub use self::cluster::Cluster;
 
 const LAYOUT: &str = "\
 Nodes count from 0. Node i has DIR/mnt/i, DIR/data/i, DIR/log/i.log, DIR/pid/node-i.pid and
@@ -48,6 +48,9 @@ pub enum Verb {
         /// Add this to each round trip between nodes, until `down` (needs root and iptables, unless 0)
         #[arg(long = "round-trip-ms", value_name = "MS", value_parser = delay::parse_round_trip)]
         round_trip: Option<Duration>,
+        /// Also mount the snapshots at DIR/snapshots/i from now on, as a real node does
+        #[arg(long)]
+        snapshots: bool,
     },
     /// Stop everything and unmount, keeping the data. DIR can then be deleted
     Down { dir: PathBuf },
@@ -130,8 +133,8 @@ impl Nodes {
 
 pub fn run(verb: Verb) -> Result<ExitCode> {
     match verb {
-        Verb::Up { dir, nodes, mounts, racks, round_trip } => {
-            lifecycle::up(&dir, nodes, mounts, racks, round_trip)
+        Verb::Up { dir, nodes, mounts, racks, round_trip, snapshots } => {
+            lifecycle::up(&dir, nodes, mounts, racks, round_trip, snapshots)
         }
         Verb::Down { dir } => lifecycle::down(&Cluster::open(&dir)?),
         Verb::Add { dir, nodes, workstations } => lifecycle::add(&dir, nodes, !workstations),

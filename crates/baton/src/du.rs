@@ -1,13 +1,6 @@
 //! `baton du`: who and what takes the space.
 
-use std::{
-    cell::Cell,
-    cmp::Reverse,
-    collections::BTreeMap,
-    os::unix::ffi::OsStrExt,
-    path::PathBuf,
-    process::{Command, ExitCode},
-};
+use std::{cell::Cell, cmp::Reverse, os::unix::ffi::OsStrExt, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use baton_usage::{Detail, Directory, Sums};
@@ -20,7 +13,7 @@ use crate::{
     admin::{Admin, Target},
     enquiry::{self, Enquiry},
     leaders::Leaders,
-    paths, typed,
+    paths, typed, users,
     viewer::Viewer,
 };
 
@@ -90,9 +83,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 fn report(args: &Args) -> Result<String> {
     let subtree = Subtree { way: paths::way_to_directory(&args.path)?, depth: args.depth };
-    let Sums { directories, owners, closed } = enquiry::ask(&args.target, &subtree)?;
+    let Sums { directories, owners, closed, .. } = enquiry::ask(&args.target, &subtree)?;
     let mut directories = with_paths(&directories);
-    let (names, mut owners) = (user_names(&owners), Vec::from_iter(owners));
+    let (names, mut owners) = (users::names(owners.keys().copied()), Vec::from_iter(owners));
     let top = printable(args.path.as_os_str().as_bytes()).to_string();
     for (path, _) in &mut directories {
         path.insert_str(0, if path.is_empty() { &top } else { top.trim_end_matches('/') });
@@ -139,20 +132,4 @@ fn table(title: &str, rows: impl IntoIterator<Item = (String, Amount)>) -> Strin
         line(&HumanBytes(bytes).to_string(), &HumanCount(files).to_string(), &label)
     });
     Vec::from_iter([line("SIZE", "FILES", title)].into_iter().chain(rows)).join("\n")
-}
-
-/// `getent` also knows the users of a directory service, whichever C library this was built with.
-fn user_names(owners: &BTreeMap<u32, Amount>) -> BTreeMap<u32, String> {
-    // With no key it would list everybody.
-    let uids = owners.keys().chain([&0]).map(u32::to_string);
-    let found = Command::new("getent").arg("passwd").args(uids).output();
-    let user = |line: &str| {
-        let mut fields = line.split(':');
-        let name = fields.next()?.into();
-        Some((fields.nth(1)?.parse().ok()?, name))
-    };
-    String::from_utf8_lossy(&found.map(|it| it.stdout).unwrap_or_default())
-        .lines()
-        .filter_map(user)
-        .collect()
 }

@@ -6,9 +6,10 @@
 pub mod service;
 
 use std::{
-    io::{self, Read, Write},
+    ffi::OsString,
+    io::{self, BufRead, BufReader, Read, Write},
     os::unix::{ffi::OsStrExt, net::UnixStream},
-    path::{Path, absolute},
+    path::{Path, PathBuf, absolute},
     time::Duration,
 };
 
@@ -22,6 +23,9 @@ use crate::{
 };
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
+const HUNG_UP: &str = "this machine's node hung up; it may be restarting";
+const PLACES: &str = "places";
+const MOUNT_POINT: &str = "mount point";
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 
 /// The node serves those that [`service`] lists.
@@ -32,6 +36,27 @@ pub trait Enquiry: Serialize + DeserializeOwned {
 
     async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Self::Answer>;
 }
+
+/// An enquiry whose answer comes in parts, perhaps without end.
+pub trait Subscription: Serialize + DeserializeOwned {
+    const NAME: &str;
+    type Part: Serialize + DeserializeOwned;
+
+    async fn serve(
+        &self,
+        admin: &Admin,
+        viewer: &Viewer,
+        send: impl AsyncFnMut(Self::Part) -> Result<()>,
+    ) -> Result<()>;
+}
+
+/// An error of a subscription that would only come again.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub struct Final(pub String);
+
+/// Each part follows this and its length. No reply begins with it, so one comes after the last part.
+const PART: u8 = 0;
 
 /// It follows its length, of four bytes. A `Result<Answer, String>` comes back, and the node hangs up.
 #[derive(Serialize, Deserialize)]
@@ -66,7 +91,55 @@ pub fn ask_until<E: Enquiry, T>(
             return Ok(outcome);
         }
     }
-    Err(anyhow!("{why_not:#}. And no such node is running here, to ask for you"))
+    Err(no_node(&why_not))
+}
+
+/// Asks the node that runs here, even for an operator.
+pub fn ask_this_machine<E: Enquiry>(target: &Target, enquiry: &E) -> Result<E::Answer> {
+    ask_node(find_node(target)?.context("no such node is running here")?, enquiry)
+}
+
+/// Where the node that runs here mounts the tree and the snapshots, if it does both.
+pub fn places(target: &Target) -> Result<Option<[PathBuf; 2]>> {
+    let mut node = find_node(target)?.context("no such node is running here")?;
+    send_request(&mut node, PLACES, &());
+    Ok(read_reply::<Option<[OsString; 2]>>(node)?.map(|places| places.map(PathBuf::from)))
+}
+
+/// Where this machine's node mounts the tree, whether or not it has yet.
+pub fn mount_point(target: &Target) -> Result<Option<PathBuf>> {
+    let why_not = match target.config() {
+        Ok(config) => return Ok(config.mount),
+        Err(why_not) => why_not,
+    };
+    let mut node = find_node(target)?.ok_or_else(|| no_node(&why_not))?;
+    send_request(&mut node, MOUNT_POINT, &());
+    Ok(read_reply::<Option<OsString>>(node)?.map(PathBuf::from))
+}
+
+/// The inner error may pass, so it is worth subscribing again.
+pub fn follow<S: Subscription>(
+    target: &Target,
+    subscription: &S,
+    mut take: impl FnMut(S::Part) -> Result<()>,
+) -> Result<Result<()>> {
+    let mut take = |part| take(part).map_err(|error| Final(format!("{error:#}")).into());
+    let outcome = match target.operators_credentials() {
+        Ok(_) => target.run(async |admin| {
+            subscription.serve(&admin, &Viewer::Operator, async |part| take(part)).await
+        }),
+        Err(why_not) => find_node(target)
+            .and_then(|node| node.ok_or_else(|| no_node(&why_not)))
+            .and_then(|node| follow_node(node, subscription, take)),
+    };
+    match outcome {
+        Err(error) if error.is::<Final>() => Err(error),
+        outcome => Ok(outcome),
+    }
+}
+
+fn no_node(why_no_key: &anyhow::Error) -> anyhow::Error {
+    anyhow!("{why_no_key:#}. And no such node is running here, to ask for you")
 }
 
 fn find_node(target: &Target) -> Result<Option<UnixStream>> {
@@ -80,18 +153,44 @@ fn find_node(target: &Target) -> Result<Option<UnixStream>> {
 }
 
 fn ask_node<E: Enquiry>(mut node: UnixStream, enquiry: &E) -> Result<E::Answer> {
-    let request = encode(&Request {
-        release: RELEASE.into(),
-        name: E::NAME.into(),
-        enquiry: encode(enquiry),
-    });
-    // A node that is too busy says so and hangs up unread. Both calls may then fail, but the reply is whole.
+    send_request(&mut node, E::NAME, enquiry);
+    read_reply(node)
+}
+
+fn follow_node<S: Subscription>(
+    mut node: UnixStream,
+    subscription: &S,
+    mut take: impl FnMut(S::Part) -> Result<()>,
+) -> Result<()> {
+    send_request(&mut node, S::NAME, subscription);
+    let mut node = BufReader::new(node);
+    while node.fill_buf().is_ok_and(|next| next.first() == Some(&PART)) {
+        let mut header = [0; 5];
+        node.read_exact(&mut header).ok().context(HUNG_UP)?;
+        let [_, len @ ..] = header;
+        let mut part = vec![0; u32::from_be_bytes(len) as usize];
+        node.read_exact(&mut part).ok().context(HUNG_UP)?;
+        take(Level::decode(&part)?)?;
+    }
+    Ok(read_reply::<Result<(), Final>>(node)??)
+}
+
+/// A node that is too busy says so and hangs up unread. Writing and reading may then fail, but the reply is whole.
+fn send_request(node: &mut UnixStream, name: &str, enquiry: &impl Serialize) {
+    let request = Request { release: RELEASE.into(), name: name.into(), enquiry: encode(enquiry) };
+    let _ = node.write_all(&with_length(&request));
+}
+
+fn read_reply<T: DeserializeOwned>(mut node: impl Read) -> Result<T> {
     let mut reply = Vec::new();
-    let _ = node.write_all(&[&(request.len() as u32).to_be_bytes()[..], &request].concat());
     let _ = node.read_to_end(&mut reply);
-    let reply: Result<_, String> =
-        Level::decode(&reply).ok().context("this machine's node hung up; it may be restarting")?;
+    let reply: Result<_, String> = Level::decode(&reply).ok().context(HUNG_UP)?;
     reply.map_err(anyhow::Error::msg)
+}
+
+fn with_length(value: &impl Serialize) -> Vec<u8> {
+    let bytes = encode(value);
+    [&(bytes.len() as u32).to_be_bytes()[..], &bytes].concat()
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -60,12 +60,16 @@ pub struct InitArgs {
     #[arg(long, value_name = "N", default_value_t = VOTERS)]
     nodes: usize,
     /// How long the token lasts
-    #[arg(long, default_value_t = 60)]
-    minutes: u32,
+    #[arg(long, default_value = "60", value_parser = baton_durations::minutes)]
+    minutes: Duration,
     /// Take the token from this file, so that a script can start `init` and every `join` at once.
     /// It must be 64 random hexadecimal digits, such as `openssl rand -hex 32` prints
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// The tree will have access control lists, so setting the first is not to wait for any mount.
+    /// Users who do not own the files are slower in such a tree; see `baton help acls`
+    #[arg(long)]
+    acls: bool,
     #[command(flatten)]
     place: Place,
 }
@@ -90,8 +94,8 @@ pub struct InviteArgs {
     #[arg(long, requires = "mounts")]
     read_only: bool,
     /// How long the token lasts
-    #[arg(long, default_value_t = 60)]
-    minutes: u32,
+    #[arg(long, default_value = "60", value_parser = baton_durations::minutes)]
+    minutes: Duration,
     /// Admit any number of machines that only mount, and that are forgotten once they have gone.
     /// It runs until the token's file is deleted
     #[arg(long, group = "mounts", requires = "token_file", conflicts_with_all = ["nodes", "minutes"])]
@@ -131,16 +135,12 @@ pub struct JoinArgs {
     place: Place,
 }
 
-fn default_port() -> u16 {
+pub fn default_port() -> u16 {
     if rustix::process::geteuid().is_root() { ROOT_PORT } else { USER_PORT }
 }
 
 fn node_endpoint(text: &str) -> Result<Endpoint, String> {
     Endpoint::with_default_port(text, default_port())
-}
-
-fn lifetime(minutes: u32) -> Duration {
-    Duration::from_mins(minutes.into())
 }
 
 pub fn init(args: &InitArgs) -> Result<ExitCode> {
@@ -153,8 +153,11 @@ pub fn init(args: &InitArgs) -> Result<ExitCode> {
     let me = args.place.application(&args.address);
     desk.note(&me)?;
     desk.confirm(&me.endpoint);
-    desk.serve(&args.address, &token, lifetime(args.minutes))?;
+    desk.serve(&args.address, &token, args.minutes)?;
     args.place.install(&disk, &me, &desk.admission(&me.endpoint)?)?;
+    if args.acls {
+        baton_council::declare_acls(&disk)?;
+    }
     drop(disk);
     args.place.start()
 }
@@ -179,7 +182,7 @@ pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
     let rights = if args.workstations { Rights::Workstation } else { Rights::Storage };
     let purpose = Purpose::Grow { rights, map: map.into(), clerk: Clerk::start(target, limits) };
     let desk = Desk::new(register, purpose, args.nodes);
-    desk.serve(&config.endpoint, &Token::generate()?, lifetime(args.minutes))?;
+    desk.serve(&config.endpoint, &Token::generate()?, args.minutes)?;
     Ok(ExitCode::SUCCESS)
 }
 

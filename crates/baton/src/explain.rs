@@ -1,6 +1,13 @@
 //! `baton explain`: why a file is slow or stuck.
 
-use std::{fmt::Display, os::unix::ffi::OsStrExt, path::PathBuf, process::ExitCode};
+pub mod recent;
+
+use std::{
+    fmt::Display,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
 use anyhow::{Context, Result, ensure};
 use baton_wire::{
@@ -25,12 +32,18 @@ use crate::{
 #[command(after_help = "\
 Examples:
   baton explain /mnt/baton/shots/010/manifest
-  baton explain -c /tmp/farm /tmp/farm/mnt/0/out --json | jq .waiters")]
+  baton explain -c /tmp/farm /tmp/farm/mnt/0/out --json | jq .waiters
+  baton explain --recent | tail -100")]
 pub struct Args {
     #[command(flatten)]
     target: Target,
     /// A file or directory on a mount of the cluster
-    path: PathBuf,
+    #[arg(required_unless_present = "recent")]
+    path: Option<PathBuf>,
+    /// List the last requests, recalls and waits: the file's on all mounts, or with no path all on
+    /// this machine's mount. Only root sees other users' requests
+    #[arg(long)]
+    recent: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -46,7 +59,26 @@ pub struct Subject {
 }
 
 impl Subject {
+    fn at(typed_path: &Path) -> Result<Self> {
+        let path = typed_path.display();
+        // A `stat` never waits for a writer or a lock, so it works on a file that is stuck.
+        let stat =
+            rustix::fs::stat(typed_path).with_context(|| format!("cannot look at {path}"))?;
+        let is_fuse = rustix::fs::statfs(typed_path)?.f_type == libc::FUSE_SUPER_MAGIC;
+        ensure!(is_fuse, "{path} is not on a BatonFS mount");
+        let is_past = crate::dev::mounts::is_snapshot(stat.st_dev)?;
+        ensure!(!is_past, "{path} is on a mount of snapshots; give the path in the live tree");
+        let real = typed_path.canonicalize().unwrap_or_default();
+        let typed = real.iter().filter_map(|part| Name::new(part.as_bytes()).ok()).collect();
+        let dir = real.parent().and_then(|it| rustix::fs::stat(it).ok()).map(|it| Ino(it.st_ino));
+        Ok(Self { ino: Ino(stat.st_ino), typed, dir })
+    }
+
     async fn is_visible(&self, leaders: &Leaders<'_>, viewer: &Viewer) -> Result<bool> {
+        // An operator may also ask about a file that has no name left.
+        if *viewer == Viewer::Operator {
+            return Ok(true);
+        }
         let Self { ino, ref typed, dir } = *self;
         let link = dir.zip(typed.last().map(Name::cookie));
         Ok(viewer.path_of(leaders, ino, typed).await?.is_some()
@@ -62,33 +94,36 @@ impl Enquiry for Subject {
     async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Self::Answer> {
         let (ino, map) = (self.ino, admin.map().await?);
         let leaders = Leaders::new(admin, &map);
-        // An operator may also ask about a file that has no name left.
-        if *viewer != Viewer::Operator && !self.is_visible(&leaders, viewer).await? {
+        if !self.is_visible(&leaders, viewer).await? {
             return Ok(None);
         }
         let found = leaders.ask(ino.shard(), &Explain { ino }).await?;
-        let mounts = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
-        let waits = Waits::gather(admin, map.level, mounts.map(|(node, _)| *node), Some(ino)).await;
+        let waits = Waits::gather(admin, map.level, mounts(&map), Some(ino)).await;
         let ClusterMap { nodes, shards, trios, .. } = map;
         Ok(found
             .map(|it| (ClusterMap { nodes, shards, trios, ..ClusterMap::default() }, it, waits)))
     }
 }
 
+fn mounts(map: &ClusterMap) -> impl Iterator<Item = NodeId> {
+    let live = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
+    live.map(|(node, _)| *node)
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let path = args.path.display();
-    // A `stat` never waits for a writer or a lock, so it works on a file that is stuck.
-    let stat = rustix::fs::stat(&args.path).with_context(|| format!("cannot look at {path}"))?;
-    let is_fuse = rustix::fs::statfs(&args.path)?.f_type == libc::FUSE_SUPER_MAGIC;
-    ensure!(is_fuse, "{path} is not on a BatonFS mount");
-    let is_past = crate::dev::mounts::is_snapshot(stat.st_dev)?;
-    ensure!(!is_past, "{path} is on a mount of snapshots; give the path in the live tree");
-    let real = args.path.canonicalize().unwrap_or_default();
-    let typed = real.iter().filter_map(|part| Name::new(part.as_bytes()).ok()).collect();
-    let dir = real.parent().and_then(|it| rustix::fs::stat(it).ok()).map(|it| Ino(it.st_ino));
-    let answer = enquiry::ask(&args.target, &Subject { ino: Ino(stat.st_ino), typed, dir })?;
-    let (map, found, waits) = answer
-        .with_context(|| format!("this cluster does not have {path}, or it is hidden from you"))?;
+    let Some(path) = &args.path else {
+        enquiry::ask_this_machine(&args.target, &recent::OfThisMount)?.print(args.json);
+        return Ok(ExitCode::SUCCESS);
+    };
+    let subject = Subject::at(path)?;
+    let hidden =
+        || format!("this cluster does not have {}, or it is hidden from you", path.display());
+    if args.recent {
+        let history = enquiry::ask(&args.target, &recent::OfFile(subject))?;
+        history.with_context(hidden)?.print(args.json);
+        return Ok(ExitCode::SUCCESS);
+    }
+    let (map, found, waits) = enquiry::ask(&args.target, &subject)?.with_context(hidden)?;
     match args.json {
         true => println!("{:#}", to_json(&map, &found, &waits)),
         false => print(&map, &found, &waits),

@@ -30,14 +30,14 @@ pub struct Args {
     // This spares reading the data: 18.3 million files on 400 nodes took 37 s. No full check of
     // that tree was timed, so the gain was not measured. It is off because it misses rot that no
     // store has noticed yet. Turn it on for a routine look at a large or busy cluster, but not
-    // before removing disks. See journal/what-grows.md and
-    // journal/bug-c2-status-vouches-for-missing-copies.md.
+    // before removing disks. See journal/measurements/what-grows.md and
+    // journal/bugs/storage/c2-status-vouches-for-missing-copies.md.
     /// Trust the stores' lists of chunks instead of reading every copy
     #[arg(long)]
     quick: bool,
     /// While the cluster is healing, keep checking for up to this long until all is well
-    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-    wait: u64,
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = baton_durations::seconds)]
+    wait: Duration,
     /// Print only the paths of the files that have lost data
     #[arg(long, conflicts_with = "json")]
     lost: bool,
@@ -144,7 +144,7 @@ async fn check(admin: &Admin, args: &Args, repaired: &mut Vec<Problem>) -> Resul
             "the repair has not finished, since the tree keeps changing; stop the jobs, and run it again"
         );
     }
-    let deadline = host.now() + Duration::from_secs(args.wait);
+    let deadline = host.now() + args.wait;
     loop {
         let outcome = baton_fsck::check(&admin.rpc, &admin.council, &options, &show).await;
         if outcome.as_ref().is_ok_and(Report::is_clean) || host.now() >= deadline {

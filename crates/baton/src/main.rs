@@ -1,20 +1,25 @@
 //! `baton`: the daemon, and every command for running a cluster.
 
+mod acls;
 mod admin;
 mod allocator;
+mod bench;
 mod carry_on;
 mod config;
 mod dev;
+mod doctor;
 mod du;
 mod durable;
 mod enquiry;
 mod enrol;
 mod explain;
 mod fsck;
+mod help;
 mod leaders;
 mod logging;
 mod manual;
 mod members;
+mod mirror;
 mod node;
 mod paths;
 mod places;
@@ -27,12 +32,14 @@ mod top;
 mod tree;
 mod typed;
 mod upgrade;
+mod users;
 mod viewer;
 mod waits;
+mod watch;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// BatonFS: one file tree over the local disks of many machines
 #[derive(Parser)]
@@ -54,6 +61,8 @@ const TOO_FEW_NODES: &str = "a cluster needs at least five storage nodes: with f
 
 #[derive(Subcommand)]
 enum Command {
+    /// Try this machine's kernel, disk, port, clock and limits, and say what a node would lack
+    Doctor(doctor::Args),
     /// Found a cluster on this machine, and print the command that the others run to join it
     Init(enrol::InitArgs),
     /// Let more machines join, and print the command that they run
@@ -73,22 +82,33 @@ enum Command {
     Top(top::Args),
     /// Say why a file is slow or stuck: its copies, tokens, locks and waiters
     Explain(explain::Args),
+    /// Show the changes below a path as they are made, on any node
+    Watch(watch::WatchArgs),
+    /// Say who made, changed, moved or removed something, also after it is gone
+    Audit(watch::AuditArgs),
     #[command(flatten)]
     Members(members::Verb),
     /// After a blackout, stop waiting for machines that will not return
     CarryOn(carry_on::Args),
     /// After three or more disks are destroyed, refound what has lost its majority
     Recover(recover::Args),
+    /// After a recovery, let the workstations in again
+    Readmit(recover::ReadmitArgs),
     /// Take, list, mount, compare and delete snapshots of the whole tree
     #[command(subcommand)]
     Snapshot(snapshot::Verb),
     /// Bring a file or a directory back from a snapshot
     Restore(restore::Args),
+    /// Keep a copy of a directory on another disk or machine, or restore from it
+    Mirror(mirror::Args),
     /// Show what takes the space, by directory and by owner
     Du(du::Args),
     /// Limit the bytes and files below a directory
     #[command(subcommand)]
     Quota(quota::Verb),
+    /// Allow access control lists, or find out whether the tree still has any
+    #[command(subcommand)]
+    Acls(acls::Verb),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
     /// Copy files and trees like `cp -r`, many files at a time
@@ -103,7 +123,7 @@ enum Command {
     /// Check that every name, link count, chunk and replica is as it should be
     Fsck(fsck::Args),
     /// Time a workload on any mounts, and check every answer
-    Bench(baton_bench::Args),
+    Bench(Box<bench::Args>),
     /// Break a local cluster under load, and check what programs saw against each promise
     Check(baton_check::Args),
     /// Write the man pages and shell completions
@@ -112,6 +132,9 @@ enum Command {
     /// Run at boot and by `mount.baton`, so that no program can write beneath the mount point
     #[command(hide = true)]
     Seal(node::seal::Args),
+    /// Started by `baton mirror`, to write the copy
+    #[command(hide = true, name = baton_mirror::RECEIVE_COMMAND)]
+    MirrorReceive(mirror::ReceiveArgs),
     /// Started by a node, to watch over its mount
     #[command(hide = true)]
     Supervise,
@@ -124,15 +147,20 @@ enum Command {
     /// Started by a node, so that the machine is not suspended while its kernel caches attributes
     #[command(hide = true, name = baton_fuse::BRAKE_COMMAND)]
     DelaySuspends,
+    /// Started by an NFS gateway, to keep its mount between two daemons
+    #[command(hide = true, name = baton_fuse::KEEPER_COMMAND)]
+    KeepExport { mountpoint: std::path::PathBuf },
 }
 
 fn main() -> ExitCode {
     logging::end_quietly_when_unread();
-    let command = Cli::parse().command;
+    let matches = typed::parse_arguments(help::grouped(Cli::command()));
+    let Cli { command } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     if !matches!(command, Command::Node(_)) {
         node::signals::unblock();
     }
     let result = match command {
+        Command::Doctor(args) => doctor::run(&args),
         Command::Init(args) => enrol::init(&args),
         Command::Invite(args) => enrol::invite(&args),
         Command::Join(args) => enrol::join(&args),
@@ -142,13 +170,19 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(&args),
         Command::Top(args) => top::run(&args),
         Command::Explain(args) => explain::run(&args),
+        Command::Watch(args) => watch::watch(&args),
+        Command::Audit(args) => watch::audit(&args),
         Command::Members(verb) => members::run(verb),
         Command::CarryOn(args) => carry_on::run(&args),
         Command::Recover(args) => recover::run(&args),
+        Command::Readmit(args) => recover::readmit(&args),
         Command::Snapshot(verb) => snapshot::run(&verb),
         Command::Restore(args) => restore::run(&args),
+        Command::Mirror(args) => mirror::run(&args),
+        Command::MirrorReceive(args) => mirror::receive(&args),
         Command::Du(args) => du::run(&args),
         Command::Quota(verb) => quota::run(&verb),
+        Command::Acls(verb) => acls::run(&verb),
         Command::Import(args) => tree::import::run(&args),
         Command::Cp(args) => tree::cp::run(&args),
         Command::Rm(args) => tree::rm::run(&args),
@@ -156,12 +190,13 @@ fn main() -> ExitCode {
         Command::Manual(args) => manual::write(Cli::command(), &args),
         Command::Dev(verb) => dev::run(verb),
         Command::Fsck(args) => fsck::run(&args),
-        Command::Bench(args) => baton_bench::run(args),
+        Command::Bench(args) => bench::run(*args),
         Command::Check(args) => baton_check::run(args),
         Command::Seal(args) => node::seal::run(&args),
         Command::Supervise => node::supervise(),
         Command::StandSentry => node::stand_sentry(),
         Command::HoldBarriers => node::hold_barriers(),
+        Command::KeepExport { mountpoint } => node::keep_export(&mountpoint),
         Command::DelaySuspends => node::delay_suspends(),
     };
     result.unwrap_or_else(|error| {

@@ -1,12 +1,15 @@
 //! The commands that change a node's place in the cluster, and the pace of rebuilds.
 
+mod park;
+
 use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_wire::{
     NodeId,
     admin::{
-        Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status, WriteOff, WriteOffDisks,
+        DeclareDead, Denied, Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status,
+        WriteOff, WriteOffDisks,
     },
     map::{DiskState, Standing},
     timing::{DRIFT_MARGIN, LEASE, WINDOW},
@@ -15,6 +18,7 @@ use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::admin::{Admin, Target};
 
+const DEATH_POLL: Duration = Duration::from_millis(50);
 const POLL: Duration = Duration::from_millis(250);
 /// Leaders are handed over in a second or two, unless something is wrong.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
@@ -42,7 +46,7 @@ Examples:
         cancel: bool,
         // This lets a node go that will never return; there is no gain to measure. It is off because
         // the node can never rejoin, so its copies are gone for good. Turn it on only once its disk is
-        // known to be lost. See journal/bug-c6-last-copies-after-a-write-off.md.
+        // known to be lost. See journal/bugs/storage/c6-last-copies-after-a-write-off.md.
         /// Remove a silent node even if it may have the last copies of lost or written-off data
         #[arg(long, conflicts_with_all = ["keep", "cancel"])]
         give_up: bool,
@@ -58,11 +62,24 @@ Examples:
         #[arg(long)]
         end: bool,
     },
+    /// Pick storage nodes that can be switched off together, and ready them; nothing is rebuilt while they are off
+    Park(park::Args),
     /// Fence a node's mount now: its locks are released and its unsaved writes dropped
-    #[command(
-        after_help = "If the node is alive, its mount rejoins by itself.\n\nExample:\n  baton evict 7"
-    )]
-    Evict(Chosen),
+    #[command(after_help = "\
+If the node is alive, its mount rejoins by itself.
+
+Examples:
+  baton evict 7
+  ipmitool -H node7-bmc power off && baton evict 7 --dead")]
+    Evict {
+        #[command(flatten)]
+        chosen: Chosen,
+        // This frees the node's files after 2 s instead of 10, and starts its rebuild after 2 instead of 60.
+        // It is off because only someone outside can know. See journal/decisions/failover/proof-of-death.md.
+        /// The machine is known to be off: do not wait for its lease, and rebuild what it stores now
+        #[arg(long)]
+        dead: bool,
+    },
     /// Give up on data whose every copy is on lost disks or on nodes that will never return
     #[command(after_help = "\
 Files with such data give EIO until they are deleted; `baton fsck` lists them. Afterwards the dead
@@ -81,7 +98,7 @@ Example:
     // A cap leaves slow disks and links to programs during a rebuild; what that gains them was not
     // measured. There is none by default, because data is short of a copy until the rebuild ends,
     // and copying already gives way to programs above 32 MiB/s. Set one if a node cannot spare that
-    // rate. See journal/bug-m7-any-traffic-slows-a-rebuild.md.
+    // rate. See journal/bugs/caches/m7-any-traffic-slows-a-rebuild.md.
     /// Limit how fast each node copies data for repairs and moves
     #[command(after_help = "Examples:\n  baton rebuild-cap 50\n  baton rebuild-cap --off")]
     RebuildCap {
@@ -112,7 +129,9 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
             chosen.run(async |admin, node| drain(admin, node, keep, give_up).await)
         }
         Verb::Maintenance { chosen, .. } => chosen.run(set_aside),
-        Verb::Evict(chosen) => chosen.run(evict),
+        Verb::Park(args) => park::run(&args),
+        Verb::Evict { chosen, dead: true } => chosen.run(declare_dead),
+        Verb::Evict { chosen, .. } => chosen.run(evict),
         Verb::WriteOff { target, yes } => target.run(async |admin| write_off(&admin, yes).await),
         Verb::RebuildCap { target, rate, .. } => target.run(async |admin| cap(&admin, rate).await),
     }?;
@@ -203,6 +222,10 @@ async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
         println!("Node {node} has been drained, and may be stopped.");
         return Ok(());
     }
+    ensure!(
+        find(&status, node)?.info.parking().is_none(),
+        "node {node} is parked, and may be stopped once `baton park` has said so"
+    );
     let request = SetStanding { node, standing: Standing::Maintenance };
     admin.ask(&request).await?.with_context(|| format!("node {node} cannot be spared"))?;
     let (host, began) = (admin.rpc.host(), admin.rpc.host().now());
@@ -229,6 +252,35 @@ async fn evict(admin: &Admin, node: NodeId) -> Result<()> {
         }
         None => println!("Node {node} has no session, so it holds no locks or tokens."),
     }
+    Ok(())
+}
+
+async fn declare_dead(admin: &Admin, node: NodeId) -> Result<()> {
+    let (host, map) = (admin.rpc.host(), admin.map().await?);
+    ensure!(
+        map.level >= DeclareDead::LEVEL,
+        "--dead needs format level {}; run `baton upgrade finish`, or leave it out",
+        DeclareDead::LEVEL
+    );
+    // It may have died only just now.
+    let give_up = host.now() + 3 * DeclareDead::SILENCE_MIN;
+    loop {
+        match admin.ask_for_work(&DeclareDead { node }, LEASE).await? {
+            Err(Denied::InTouch) if host.now() < give_up => host.sleep(DEATH_POLL).await,
+            Err(Denied::InTouch) => {
+                bail!("node {node} is not dead: the council still hears from it. Nothing was done")
+            }
+            outcome => break outcome?,
+        }
+    }
+    let copies = match map.nodes.get(&node).filter(|it| it.is_storage_member()) {
+        Some(info) if info.standing == Standing::Maintenance => {
+            format!(" Nothing is rebuilt until `baton maintenance {node} --end`.")
+        }
+        Some(_) => " What it stores is being rebuilt; `baton status` shows how far.".into(),
+        None => String::new(),
+    };
+    println!("Node {node} is fenced, and its files and locks are free.{copies}");
     Ok(())
 }
 

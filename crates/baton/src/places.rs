@@ -74,6 +74,25 @@ pub fn check_snapshots(
     check(data_dir, credentials, Some(snapshots))
 }
 
+/// Whether anything else is on this directory's file system. A no is no proof, since file systems can share a pool.
+pub fn shares_file_system(dir: &Path) -> io::Result<bool> {
+    let real = dir.canonicalize()?;
+    let device = fs::metadata(&real)?.dev();
+    let mut top = &*real;
+    while let Some(parent) = top.parent()
+        && fs::metadata(parent)?.dev() == device
+    {
+        for entry in fs::read_dir(parent)? {
+            let other = entry?.path();
+            if other != top && !other.ends_with("lost+found") {
+                return Ok(true);
+            }
+        }
+        top = parent;
+    }
+    crate::dev::mounts::is_partial(top)
+}
+
 /// Unlike `stat`, this asks no daemon about a mount point.
 pub fn exists(path: &Path) -> bool {
     !fs::read_link(path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)

@@ -2,15 +2,17 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use baton_usage::{Listing, Standing};
-use baton_wire::printable;
-use futures::future::join_all;
+use baton_wire::{Level, map::Quota, printable, quota::Amount};
+use futures::future::try_join_all;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
     admin::{Admin, Target},
+    enquiry::{self, Enquiry},
     leaders::Leaders,
     paths,
     typed::{self, Limit},
@@ -64,13 +66,11 @@ pub struct SetArgs {
 pub fn run(verb: &Verb) -> Result<ExitCode> {
     let report = match verb {
         Verb::Set(args) => args.target.run(async |admin| set(&admin, args).await),
-        Verb::List { target, json } => target.run(async |admin| {
-            let listing = admin.accountant().list().await?;
-            let rows = with_paths(&admin, listing.quotas).await?;
-            if listing.is_counting {
+        Verb::List { target, json } => enquiry::ask(target, &Quotas).map(|(rows, is_counting)| {
+            if is_counting {
                 eprintln!("Some directories are still being counted.");
             }
-            Ok(if *json { format!("{:#}", to_json(&rows)) } else { table(&rows) })
+            if *json { format!("{:#}", to_json(&rows)) } else { table(&rows) }
         }),
         Verb::Remove { target, path } => target.run(async |admin| {
             let (accountant, shown) = (admin.accountant(), typed::shown(path));
@@ -109,31 +109,57 @@ async fn set(admin: &Admin, SetArgs { path, bytes, files, .. }: &SetArgs) -> Res
     spinner.finish_and_clear();
     let listing = listing.context("the quota has been set, but its files are yet to be counted")?;
     let standing = own(&listing).context("the directory or its quota was removed meanwhile")?;
-    Ok(table(&with_paths(admin, vec![standing]).await?))
+    Ok(table(&with_paths(admin, &Viewer::Operator, vec![standing]).await?))
 }
 
-async fn with_paths(admin: &Admin, quotas: Vec<Standing>) -> Result<Vec<(String, Standing)>> {
+#[derive(Serialize, Deserialize)]
+pub struct Quotas;
+
+/// A directory's path, its quota and what it takes.
+type Row = (String, Quota, Amount);
+
+impl Enquiry for Quotas {
+    const NAME: &str = "quotas";
+    /// With whether some are still being counted.
+    type Answer = (Vec<Row>, bool);
+
+    async fn answer(&self, admin: &Admin, viewer: &Viewer) -> Result<Self::Answer> {
+        ensure!(
+            *viewer == Viewer::Operator || admin.map().await?.level >= Level(9),
+            "until `baton upgrade finish`, only root on a storage node can list quotas"
+        );
+        let Listing { quotas, is_counting, .. } = admin.accountant().list().await?;
+        Ok((with_paths(admin, viewer, quotas).await?, is_counting))
+    }
+}
+
+async fn with_paths(admin: &Admin, viewer: &Viewer, quotas: Vec<Standing>) -> Result<Vec<Row>> {
     let map = admin.map().await?;
     let leaders = Leaders::new(admin, &map);
-    let with_path =
-        async |it: Standing| match Viewer::Operator.path_of(&leaders, it.quota.top, &[]).await {
-            Ok(Some(path)) => (printable(&path).to_string(), it),
-            Ok(None) | Err(_) => (format!("<inode {}>", it.quota.top), it),
+    let with_path = async |Standing { quota, used }| {
+        let path = match (viewer, viewer.path_to_list(&leaders, quota.top).await) {
+            (_, Ok(Some(path))) => printable(&path),
+            (Viewer::Operator, _) => format!("<inode {}>", quota.top),
+            // A directory whose shard is silent must not pass for one that is closed.
+            (_, hidden) => return hidden.map(|_| None),
         };
-    let mut rows = join_all(quotas.into_iter().map(with_path)).await;
+        Ok(Some((path, quota, used)))
+    };
+    let rows = try_join_all(quotas.into_iter().map(with_path)).await?;
+    let mut rows = Vec::from_iter(rows.into_iter().flatten());
     rows.sort_by(|one, other| one.0.cmp(&other.0));
     Ok(rows)
 }
 
-fn table(rows: &[(String, Standing)]) -> String {
+fn table(rows: &[Row]) -> String {
     if rows.is_empty() {
-        return "No directory has a quota.".into();
+        return "No directory that you can see has a quota.".into();
     }
     let line = |[used, bytes, count, files, path]: [&str; 5]| {
         format!("{used:>11} {bytes:>11} {count:>13} {files:>13}  {path}")
     };
     let mut lines = vec![line(["USED", "LIMIT", "FILES", "LIMIT", "DIRECTORY"])];
-    for (path, Standing { quota, used }) in rows {
+    for (path, quota, used) in rows {
         let is_full = quota.bytes.is_some_and(|it| used.bytes >= it)
             || quota.files.is_some_and(|it| used.files >= it);
         lines.push(line([
@@ -147,8 +173,8 @@ fn table(rows: &[(String, Standing)]) -> String {
     lines.join("\n")
 }
 
-fn to_json(rows: &[(String, Standing)]) -> Value {
-    let row = |(path, Standing { quota, used }): &(String, Standing)| {
+fn to_json(rows: &[Row]) -> Value {
+    let row = |(path, quota, used): &Row| {
         json!({
             "path": path,
             "bytes": used.bytes,

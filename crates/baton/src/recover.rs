@@ -1,15 +1,18 @@
 //! `baton recover`: says what the loss of some machines costs, and with `--yes` goes on without them.
+//! `baton readmit` then lets the workstations in again.
 
 use std::{fmt::Display, process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use baton_council::recover::{CouncilDamage, Damage, Recovery};
-use baton_wire::{NodeId, admin::GetStatus};
+use baton_wire::{NodeId, admin::GetStatus, timing::LEASE};
 
 use crate::admin::{Admin, Target};
 
 /// How long it waits for the refounded shards, whose tables must first be copied to three disks.
 const SERVICE_PATIENCE: Duration = Duration::from_secs(300);
+/// A mount that has been refused asks again after a lease.
+const REMOUNT_PATIENCE: Duration = LEASE.saturating_add(Duration::from_secs(5));
 const POLL: Duration = Duration::from_millis(200);
 
 /// What `status` says of a group that has no majority.
@@ -25,6 +28,7 @@ use it only when their disks cannot be brought back. It is safe to run again.
 Examples:
   baton recover --lost 3 4 7          say what would be lost
   baton recover --lost 3 4 7 --yes
+  baton readmit
   baton fsck --repair")]
 pub struct Args {
     #[command(flatten)]
@@ -37,6 +41,56 @@ pub struct Args {
     yes: bool,
 }
 
+#[derive(clap::Args)]
+#[command(after_help = "\
+A recovery that refounds the council shuts every workstation out, because the lost nodes may have been
+the only ones to know that it was drained. Name those that you had drained, and remove each afterwards
+with `baton drain NODE`. The others mount again by themselves. It is safe to run again.
+
+Examples:
+  baton readmit
+  baton readmit --except 41 57")]
+pub struct ReadmitArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The workstations that stay shut out
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',')]
+    except: Vec<u32>,
+}
+
+pub fn readmit(args: &ReadmitArgs) -> Result<ExitCode> {
+    let except = Vec::from_iter(args.except.iter().copied().map(NodeId));
+    args.target.run(async |admin| {
+        let admitted = recovery(&admin, &[]).readmit(&except).await?;
+        if admitted.is_empty() {
+            println!("No workstation is waiting to be let in.");
+            return Ok(());
+        }
+        println!("Workstations {} have been let in.", list(&admitted));
+        report_mounts(&admin, admitted).await
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn report_mounts(admin: &Admin, mut absent: Vec<NodeId>) -> Result<()> {
+    let host = admin.rpc.host();
+    let deadline = host.now() + REMOUNT_PATIENCE;
+    while !absent.is_empty() && host.now() < deadline {
+        host.sleep(POLL).await;
+        let rows = admin.ask(&GetStatus).await?.nodes;
+        absent.retain(|node| !rows.iter().any(|row| row.node == *node && row.session.is_some()));
+    }
+    match absent.is_empty() {
+        true => println!("They have all mounted again."),
+        false => println!("Workstations {} have yet to mount, and may be off.", list(&absent)),
+    }
+    Ok(())
+}
+
+fn recovery<'a>(admin: &'a Admin, lost: &'a [NodeId]) -> Recovery<'a> {
+    Recovery { rpc: &admin.rpc, council: &admin.council, seeds: &admin.seeds, lost }
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
     let mut lost = Vec::from_iter(args.lost.iter().copied().map(NodeId));
     lost.sort();
@@ -46,7 +100,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 async fn recover(admin: &Admin, lost: &[NodeId], is_confirmed: bool) -> Result<()> {
-    let recovery = Recovery { rpc: &admin.rpc, council: &admin.council, seeds: &admin.seeds, lost };
+    let recovery = recovery(admin, lost);
     let damage = recovery.assess().await?;
     if damage.is_none() {
         println!(
@@ -55,6 +109,7 @@ async fn recover(admin: &Admin, lost: &[NodeId], is_confirmed: bool) -> Result<(
              `baton fsck --repair`.",
             list(lost)
         );
+        readmission(&damage).inspect(|step| println!("{step}"));
         return Ok(());
     }
     println!("What may be lost:");
@@ -78,6 +133,7 @@ async fn recover(admin: &Admin, lost: &[NodeId], is_confirmed: bool) -> Result<(
     println!(
         "The cluster serves again. Run `baton fsck --repair` now: it lists the files affected."
     );
+    readmission(&damage).inspect(|step| println!("{step}"));
     Ok(())
 }
 
@@ -107,13 +163,7 @@ fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
             list(&damage.survivors)
         ));
     }
-    if !damage.held.is_empty() {
-        lines.push(format!(
-            "Workstations {} are shut out, since only the lost nodes may have known that they were drained. \
-             Afterwards, let each in with `baton drain NODE --cancel`, or remove it with `baton drain NODE`.",
-            list(&damage.held)
-        ));
-    }
+    lines.extend(readmission(damage));
     let (gone, short): (Vec<_>, Vec<_>) =
         damage.shards.keys().copied().partition(|it| damage.shards[it] == 0);
     if !short.is_empty() {
@@ -145,6 +195,27 @@ fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
             .push("Every mount loses its locks and unsaved writes. Their programs get EIO.".into());
     }
     lines
+}
+
+fn readmission(Damage { held, drained, .. }: &Damage) -> Option<String> {
+    let step = match drained.is_empty() {
+        true => {
+            "`baton readmit` lets them in; add `--except NODE...` for any that you had drained."
+                .into()
+        }
+        false => format!(
+            "Another mount says that some were. `baton readmit --except {}` lets the rest in; add any \
+             others that you had drained.",
+            list(drained)
+        ),
+    };
+    let why = "since only the lost nodes may have known which were drained";
+    (!held.is_empty()).then(|| {
+        format!(
+            "Workstations are shut out after the recovery ({} in all), {why}. {step}",
+            held.len()
+        )
+    })
 }
 
 fn list(items: &[impl Display]) -> String {

@@ -1,17 +1,22 @@
 //! `baton restore`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use baton_snapshot::Restored;
 use baton_wire::{fs::Name, printable};
 use indicatif::{HumanBytes, HumanCount};
 
-use crate::{admin::Target, paths::names_of, snapshot, typed};
+use crate::{admin::Target, enquiry, paths::names_of, snapshot, tree, typed};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-It copies no chunk, and overwrites nothing. A path that is not on a mount of the tree is taken to
-start from the tree's root.
+It overwrites nothing. For root on a storage node it copies no chunk, and keeps every owner. Anyone
+else gets a copy of their own, of what they may read. A path that is not on a mount of the tree is
+taken to start from the tree's root.
 
 Examples:
   baton restore /mnt/farm/show/shot12 --from before-cleanup
@@ -31,16 +36,16 @@ pub struct Args {
 
 pub fn run(Args { target, path, from, to }: &Args) -> Result<ExitCode> {
     let to = to.as_ref().unwrap_or(path);
-    // Every other name must exist, so only this one could be made by a slip.
-    if let Some(new) = to.file_name().filter(|it| Some(*it) != path.file_name()) {
-        typed::check_path(new.as_ref(), to).map_err(anyhow::Error::msg)?;
-    }
-    let restored = target.run(async |admin| {
-        let reader = snapshot::reader(&admin).await?;
-        let number = snapshot::number_of(from, &reader.map().get())?;
-        let ways = [names_of(path)?, names_of(to)?];
-        Ok((reader.restore(number, &ways[0], &ways[1]).await?, ways))
-    });
+    typed::check_name_of_copy(path, to)?;
+    let restored = match target.operators_credentials() {
+        Ok(_) => target.run(async |admin| {
+            let reader = snapshot::reader(&admin).await?;
+            let number = snapshot::number_of(from, &reader.map().get())?;
+            let ways = [names_of(path)?, names_of(to)?];
+            Ok((reader.restore(number, &ways[0], &ways[1]).await?, ways))
+        }),
+        Err(_) => as_user(target, from, path, to),
+    };
     let (restored, ways) =
         restored.with_context(|| format!("cannot restore {}", typed::shown(path)))?;
     let (names, bytes) = (HumanCount(restored.names), HumanBytes(restored.bytes));
@@ -48,6 +53,23 @@ pub fn run(Args { target, path, from, to }: &Args) -> Result<ExitCode> {
     let [path, to] = ways.map(|way| in_tree(&way));
     println!("Restored {path} as {to} (files and directories: {names}; data: {bytes}).");
     Ok(ExitCode::SUCCESS)
+}
+
+fn as_user(
+    target: &Target,
+    from: &str,
+    path: &Path,
+    to: &Path,
+) -> Result<(Restored, [Vec<Name>; 2])> {
+    let known = enquiry::ask(target, &snapshot::Snapshots)?;
+    ensure!(known.iter().any(|it| it.name == from), snapshot::not_found(from));
+    let [tree, snapshots] = enquiry::places(target)?.context(
+        "this machine shows no snapshots; an operator can set `snapshots` in its node.toml, or run \
+         this as root on a storage node",
+    )?;
+    let ways = [names_of(path)?, names_of(to)?];
+    let source = [&[Name::new(from.as_bytes())?], &ways[0][..]].concat();
+    Ok((tree::restore::by_copying((&snapshots, &source), (&tree, &ways[1]))?, ways))
 }
 
 fn in_tree(way: &[Name]) -> String {

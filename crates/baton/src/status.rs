@@ -19,7 +19,7 @@ use serde_json::json;
 use crate::{
     admin::{Admin, Target},
     enquiry::{self, Enquiry},
-    upgrade::Stage,
+    upgrade::{self, Stage},
     viewer::Viewer,
     waits::{self, Waits},
 };
@@ -160,6 +160,7 @@ fn print(status: &Status, of_mounts: &[String], all: bool) {
         status.trios_by_copies.iter().sum::<usize>()
     );
     println!("Past    {}", crate::snapshot::describe(status.snapshots));
+    println!("ACLs    {}", crate::acls::describe(status));
     println!("Format  level {}", status.level);
     println!("Scrub   {}", scrub(status));
     if let Some(cap) = status.rebuild_cap {
@@ -217,6 +218,7 @@ fn print_nodes(status: &Status, nodes: &[&NodeStatus]) {
 fn needs_attention(node: &NodeStatus) -> bool {
     node.may_have_last_copies
         || node.is_scrub_overdue()
+        || node.info.is_slow
         || node.info.stores && (!node.info.is_serving() || node.info.full || is_in_doubt(node))
 }
 
@@ -227,11 +229,13 @@ fn state(node: &NodeStatus) -> String {
             None => "workstation, or not started yet".into(),
         }),
         node.info.limits.is_read_only.then(|| "read-only".into()),
-        (node.info.standing == Standing::Maintenance).then(|| "maintenance".into()),
+        is_in_maintenance(node).then(|| "maintenance".into()),
+        node.info.parking().map(|_| "parked".into()),
         (node.info.standing == Standing::Draining).then(|| "draining".into()),
         node.info.silent.then(|| format!("silent {:#}", HumanDuration(node.silent_for))),
         (node.info.disk != DiskState::Present).then(|| "disk missing".into()),
         node.is_sick.then(|| "disk stalled".into()),
+        node.info.is_slow.then(|| "slow".into()),
         is_in_doubt(node).then(|| "in doubt".into()),
         node.is_scrub_overdue().then(|| "scrub overdue".into()),
         node.info.full.then(|| "full".into()),
@@ -290,6 +294,12 @@ fn advice(status: &Status) -> Vec<String> {
              run out. Mend that; there is no need to restart.",
         ),
         about(
+            |node| node.info.is_slow && node.session.is_some(),
+            "slow, and set aside until that ends: the daemon gets too little of a CPU, so it leads \
+             nothing and caches little. Look for a CPU limit or swapping. Others still wait for its \
+             locks and open files; `baton evict NODE` takes the locks away.",
+        ),
+        about(
             |node| is_missing(node) && !node.holds_nothing(),
             "silent. Start again if you can; after a minute the others make new copies.",
         ),
@@ -324,14 +334,25 @@ fn advice(status: &Status) -> Vec<String> {
         ),
         about(|node| node.info.full, "full. Delete files or add nodes."),
         about(
-            |node| node.info.standing == Standing::Maintenance,
+            is_in_maintenance,
             "in maintenance, so nothing is rebuilt. Afterwards, run `baton maintenance NODE --end`.",
         ),
         about(
-            |node| node.info.standing == Standing::Draining,
+            |node| node.info.parking().is_some(),
+            "parked, so nothing is rebuilt. To have them back, start them and run `baton park --end`.",
+        ),
+        about(
+            |node| node.info.standing == Standing::Draining && node.info.stores,
             "draining. `baton drain NODE` shows progress, and finishes the removal.",
         ),
+        about(
+            |node| node.info.standing == Standing::Draining && !node.info.stores,
+            "draining, or shut out by a recovery. `baton drain NODE` removes one, and `baton readmit` \
+             lets in all that are shut out.",
+        ),
         crate::snapshot::advice(status),
+        crate::acls::advice(status),
+        upgrade::advice_for_waiting(status),
         Stage::of(status).advice(),
         (!status.steady).then(|| copying(status)),
     ];
@@ -340,6 +361,10 @@ fn advice(status: &Status) -> Vec<String> {
 
 fn is_in_doubt(node: &NodeStatus) -> bool {
     !node.info.silent && node.trios_in_doubt > 0
+}
+
+fn is_in_maintenance(node: &NodeStatus) -> bool {
+    node.info.standing == Standing::Maintenance && node.info.parking().is_none()
 }
 
 fn is_missing(node: &NodeStatus) -> bool {
@@ -386,9 +411,11 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "stores": node.info.stores,
             "read_only": node.info.limits.is_read_only,
             "standing": format!("{:?}", node.info.standing).to_lowercase(),
+            "parked": node.info.parking().is_some(),
             "silent_seconds": node.info.silent.then_some(node.silent_for.as_secs()),
             "lists_lost_changes": node.lists_lost_changes,
             "sick": node.is_sick,
+            "slow": node.info.is_slow,
             "full": node.info.full,
             "mounted": node.session.is_some(),
             "on_council": node.on_council,
@@ -410,6 +437,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "ready": status.ready,
         "level": status.level,
         "upgrade": Stage::of(status).to_json(),
+        "acls": crate::acls::to_json(status),
         "steady": status.steady,
         "council_leader": status.council_leader,
         "total_bytes": status.usage.total,

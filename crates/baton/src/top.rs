@@ -13,13 +13,14 @@ use anyhow::Result;
 use baton_host::Time;
 use baton_wire::{
     NodeId, ShardId,
-    activity::GetActivity,
+    activity::{GetActivity, GetJobs, JobActivity},
     audit::{Busy, GetBusy, Tally},
     map::{ClusterMap, SessionInfo},
     printable,
 };
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use indicatif::HumanBytes;
+use nix::unistd::User;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
@@ -49,7 +50,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// How many files, shards and nodes to list
+    /// How many files, shards, nodes and jobs to list
     #[arg(long, short = 'n', default_value_t = 12)]
     rows: usize,
     /// Print one JSON object and stop
@@ -62,6 +63,7 @@ pub struct Busiest {
     pub files: Vec<Row>,
     pub shards: Vec<Row>,
     pub nodes: Vec<NodeRow>,
+    pub jobs: Vec<JobRow>,
     pub unanswered: Vec<ShardId>,
 }
 
@@ -92,10 +94,25 @@ pub struct NodeRow {
     bytes_written: u64,
 }
 
-/// Each mount's requests, bytes read and bytes written so far.
+/// What one user's threads in one control group asked of a mount, per second.
+#[derive(Serialize, Deserialize)]
+pub struct JobRow {
+    node: NodeId,
+    requests: u64,
+    uid: u32,
+    /// As this machine knows it.
+    user: Option<String>,
+    control_group: Option<String>,
+    /// The busiest process.
+    pid: u32,
+    program: String,
+}
+
+/// Each mount's requests, bytes read and bytes written so far, and its jobs' requests.
 struct Totals {
     at: Time,
     mounts: BTreeMap<NodeId, [u64; 3]>,
+    jobs: BTreeMap<NodeId, Vec<JobActivity>>,
 }
 
 impl Totals {
@@ -107,8 +124,45 @@ impl Totals {
         let at = admin.rpc.host().now();
         let is_live = |info: &SessionInfo| info.incarnation > info.expired_through;
         let mounted = map.sessions.iter().filter(|(_, info)| is_live(info));
-        let replies = join_all(mounted.map(|(node, _)| ask(node))).await;
-        Self { at, mounts: replies.into_iter().flatten().collect() }
+        let ask_jobs =
+            async |&node| Some((node, admin.rpc.call(node, &GetJobs, patience).await.ok()?));
+        let with_jobs = mounted.clone().filter(|_| map.level >= GetJobs::LEVEL);
+        let (mounts, jobs) = join(
+            join_all(mounted.map(|(node, _)| ask(node))),
+            join_all(with_jobs.map(|(node, _)| ask_jobs(node))),
+        )
+        .await;
+        let jobs = jobs.into_iter().flatten().collect();
+        Self { at, mounts: mounts.into_iter().flatten().collect(), jobs }
+    }
+
+    /// A user is shown only their own.
+    fn busiest_jobs_since(&self, earlier: &Self, rows: usize, viewer: &Viewer) -> Vec<JobRow> {
+        let seconds = (self.at - earlier.at).as_secs_f64();
+        let row = |node, job: &JobActivity| {
+            let is_same = |it: &&JobActivity| (it.user, &it.group) == (job.user, &job.group);
+            let before = earlier.jobs.get(&node)?.iter().find(is_same).map_or(0, |it| it.requests);
+            let is_shown = match viewer {
+                Viewer::Operator => true,
+                Viewer::User(user) => user.uid == job.user,
+                Viewer::Anyone => false,
+            };
+            let requests = (job.requests.saturating_sub(before) as f64 / seconds) as u64;
+            (is_shown && requests > 0).then(|| JobRow {
+                node,
+                requests,
+                uid: job.user,
+                user: None,
+                control_group: job.group.clone(),
+                pid: job.process,
+                program: job.program.clone(),
+            })
+        };
+        let all = self.jobs.iter().flat_map(|(node, jobs)| jobs.iter().map(|it| (*node, it)));
+        let mut jobs = Vec::from_iter(all.filter_map(|(node, job)| row(node, job)));
+        jobs.sort_by_key(|row| std::cmp::Reverse(row.requests));
+        jobs.truncate(rows);
+        jobs
     }
 
     fn busiest_since(&self, earlier: &Self, rows: usize) -> Vec<NodeRow> {
@@ -161,15 +215,19 @@ impl Enquiry for Sample {
         let map = admin.map().await?;
         let busiest = busiest(admin, &map, self.rows, viewer).await;
         let totals = Totals::gather(admin, &map, MOUNT_PATIENCE).await;
-        Ok(Busiest { nodes: totals.busiest_since(&earlier, self.rows), ..busiest })
+        let jobs = totals.busiest_jobs_since(&earlier, self.rows, viewer);
+        Ok(Busiest { nodes: totals.busiest_since(&earlier, self.rows), jobs, ..busiest })
     }
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let is_live = !args.json && std::io::stdout().is_terminal();
     let sample = Sample { rows: args.rows, is_first: true.into() };
-    enquiry::ask_until(&args.target, &sample, |busiest| {
+    enquiry::ask_until(&args.target, &sample, |mut busiest| {
         sample.is_first.set(false);
+        for job in &mut busiest.jobs {
+            job.user = User::from_uid(job.uid.into()).ok().flatten().map(|it| it.name);
+        }
         let screen = match args.json {
             true => serde_json::to_string_pretty(&busiest)?,
             false => render(&busiest),
@@ -220,6 +278,21 @@ fn render(busiest: &Busiest) -> String {
     for &NodeRow { node, requests, bytes_read, bytes_written } in &busiest.nodes {
         let [read, written] = [bytes_read, bytes_written].map(|n| HumanBytes(n).to_string());
         lines.push(format!("{requests:>10} {read:>11} {written:>11}  {node}"));
+    }
+    lines.push(format!(
+        "\n{:>10} {:>5}  {:<12} {:<24} JOB",
+        "REQUESTS/s", "NODE", "USER", "BUSIEST PROCESS"
+    ));
+    for JobRow { node, requests, uid, user, control_group, pid, program } in &busiest.jobs {
+        let user = user.as_ref().map_or(uid.to_string(), |it| printable(it.as_bytes()).to_string());
+        let process = if *pid == 0 {
+            String::new()
+        } else {
+            format!("{pid} {}", printable(program.as_bytes()))
+        };
+        let group =
+            printable(control_group.as_deref().unwrap_or("(short-lived threads)").as_bytes());
+        lines.push(format!("{requests:>10} {:>5}  {user:<12} {process:<24} {group}", node.0));
     }
     lines.extend(busiest.unanswered.iter().map(|shard| format!("Shard {shard} did not answer.")));
     lines.join("\n")

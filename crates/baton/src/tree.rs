@@ -8,6 +8,7 @@ mod held;
 pub mod import;
 mod nfs4_acl;
 mod provenance;
+pub mod restore;
 pub mod rm;
 pub mod warm;
 

@@ -1,5 +1,6 @@
 //! What an admin types or pastes, in a flag or a file. It is taken as meant, or refused with the cause.
 
+mod arguments;
 mod endpoint;
 mod size;
 
@@ -14,9 +15,14 @@ use baton_council::{LABEL_MAX, is_invisible, tidy_rack};
 use serde::{Deserialize, Deserializer, de::Error};
 
 pub use self::{
+    arguments::parse_arguments,
     endpoint::Endpoint,
     size::{GIB, Limit, MIB, Size, mib_per_second},
 };
+
+const HAS_INVISIBLE: &str = "has a character that does not show";
+const HAS_STRAY_SPACE: &str = "has a stray space";
+const IS_UNEXPANDED: &str = "has something that only a shell would expand";
 
 /// A byte order mark chooses the encoding. Bytes that are no text become U+FFFD, which no value may have.
 pub fn read_text(path: &Path) -> io::Result<String> {
@@ -84,7 +90,7 @@ impl TryFrom<String> for Local {
     }
 }
 
-/// A path in a flag.
+/// A path in a flag that must be text, since it is written to a file or printed as a command.
 pub fn path(text: &str) -> Result<PathBuf, String> {
     if text.is_empty() {
         return Err("the path is empty".into());
@@ -93,12 +99,50 @@ pub fn path(text: &str) -> Result<PathBuf, String> {
 }
 
 /// Refuses a path that looks like a slip. It is not tidied, since either spelling may have data in
-/// it; and for the same reason, one that exists as it was typed is meant.
+/// it; and for the same reason, as much of it as exists as it was typed is meant.
 pub fn check_path(typed: &Path, resolved: &Path) -> Result<(), String> {
-    match slip_in(typed).filter(|_| !crate::places::exists(resolved)) {
-        Some(slip) => Err(format!("the path {:?} {slip}", typed.to_string_lossy())),
-        None => Ok(()),
-    }
+    let slip = slip_in(typed).and_then(|_| {
+        let missing = resolved.ancestors().take_while(|it| !crate::places::exists(it)).count();
+        slip_in(&PathBuf::from_iter(
+            typed.iter().skip(typed.iter().count().saturating_sub(missing)),
+        ))
+    });
+    slip.map_or(Ok(()), |slip| Err(format!("the path {:?} {slip}", typed.to_string_lossy())))
+}
+
+/// Refuses a new name for a copy that looks like a slip, unless the original has it too. Every other name on the
+/// way must exist, so only this one could be made by mistake.
+pub fn check_name_of_copy(original: &Path, copy: &Path) -> anyhow::Result<()> {
+    let new = copy.file_name().filter(|it| Some(*it) != original.file_name());
+    let slip = new.and_then(|name| slip_in_name(&name.to_string_lossy()));
+    slip.filter(|_| !crate::places::exists(copy)).map_or(Ok(()), |slip| {
+        Err(anyhow::anyhow!("the path {copy:?} {slip}; if that name is meant, make it first"))
+    })
+}
+
+/// Users' names are freer than an admin's paths. Persian and emoji have joiners, titles have quotation marks, and
+/// Windows makes `~$report.docx` and `$RECYCLE.BIN`.
+fn slip_in_name(name: &str) -> Option<&'static str> {
+    let is_variable =
+        |it: &str| it.chars().all(|it| it.is_ascii_alphanumeric() || "_{}".contains(it));
+    Some(if name.contains(char::is_control) {
+        HAS_INVISIBLE
+    } else if name != name.trim() {
+        HAS_STRAY_SPACE
+    } else if name == "~" || name.strip_prefix('$').is_some_and(is_variable) {
+        IS_UNEXPANDED
+    } else {
+        return None;
+    })
+}
+
+/// Refuses a path that is missing only for a stray space or CR, where a missing one would be passed over.
+pub fn check_absence(path: &Path) -> anyhow::Result<()> {
+    let tidy = path.to_str().map(trim).map(Path::new).filter(|it| *it != path);
+    let meant = tidy.filter(|it| crate::places::exists(it));
+    meant.map_or(Ok(()), |it| {
+        Err(anyhow::anyhow!("there is no {}, but there is {it:?}", shown(path)))
+    })
 }
 
 /// For an error about a path in the tree or a snapshot. Only they can tell whether it is a slip.
@@ -109,11 +153,11 @@ pub fn shown(path: &Path) -> String {
 fn slip_in(path: &Path) -> Option<&'static str> {
     let text = path.to_string_lossy();
     Some(if text.contains(|it: char| is_invisible(it) || it == char::REPLACEMENT_CHARACTER) {
-        "has a character that does not show"
+        HAS_INVISIBLE
     } else if text.split('/').any(|name| name != name.trim()) {
-        "has a stray space"
-    } else if text.starts_with(['~', '$']) {
-        "begins with something that only a shell would expand"
+        HAS_STRAY_SPACE
+    } else if text.starts_with(['~', '$']) || text.contains("/$") {
+        IS_UNEXPANDED
     } else if text.starts_with(['"', '\'', '“', '‘']) {
         "begins with a quotation mark"
     } else if text.contains('\\') {
@@ -137,6 +181,8 @@ mod tests {
             assert_eq!(path(typed.to_str().unwrap()), Ok(typed));
         }
         assert!(["", "~/baton", "$HOME/baton", "“/scratch”"].iter().all(|it| path(it).is_err()));
+        assert!(path("/mnt/$SHOW/baton").is_err());
+        assert!(path(dir.path().join("data /new/er").to_str().unwrap()).is_ok());
         assert!(path("/mnt/Render Farm/é/").is_ok());
     }
 }

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use baton_wire::{
-    Level,
+    Level, Unserved,
     admin::{FinishUpgrade, GetStatus, NodeStatus, Status},
     map::Standing,
 };
@@ -100,6 +100,18 @@ impl<'a> Stage<'a> {
         };
         json!({ "stage": stage, "behind": Vec::from_iter(behind.iter().map(|it| it.node)) })
     }
+}
+
+/// Nodes that wait for the level are in touch, and so seem to be working.
+pub fn advice_for_waiting(status: &Status) -> Option<String> {
+    let waiting = Vec::from_iter(status.nodes.iter().filter(|it| it.info.level > Level::SERVED));
+    (status.level < Level::SERVED && !waiting.is_empty()).then(|| {
+        format!(
+            "{}: waiting, with no replicas or mount, since {}.",
+            name_nodes(&waiting),
+            Unserved(status.level)
+        )
+    })
 }
 
 fn remedy(behind: &[&NodeStatus]) -> String {

@@ -10,27 +10,16 @@ use baton_wire::{
     Ino,
     audit::{Locate, Located, Permissions},
     fs::Name,
+    rights::{LIST, SEARCH, User},
 };
 
 use crate::leaders::Leaders;
-
-const SEARCH: u16 = 1;
-const LIST: u16 = 4 | SEARCH;
-
-/// An access control list is a version, and then for each rule a tag, permissions and an id.
-const RULES_AT: usize = 4;
-const TAG_USER: u8 = 0x02;
-const TAG_OWNING_GROUP: u8 = 0x04;
-const TAG_GROUP: u8 = 0x08;
 
 #[derive(PartialEq, Eq)]
 pub enum Viewer {
     /// Root, or whoever has a node's key.
     Operator,
-    User {
-        uid: u32,
-        groups: Vec<u32>,
-    },
+    User(User),
     /// It is not known who, so they may see only what every user may.
     Anyone,
 }
@@ -89,6 +78,21 @@ impl Viewer {
         Ok((ino == Ino::ROOT).then(|| if names.is_empty() { "/".into() } else { names.concat() }))
     }
 
+    /// The path of a directory that they may list. They are taken to know that of one which they own, as of a
+    /// home in a directory that lists nothing.
+    pub async fn path_to_list(&self, leaders: &Leaders<'_>, dir: Ino) -> Result<Option<Vec<u8>>> {
+        let Located { place, permissions, .. } = locate(leaders, dir, None).await?;
+        let mut known = Vec::new();
+        if matches!((self, &permissions), (Self::User(user), Some(it)) if it.uid == user.uid) {
+            let path = Self::Operator.path_of(leaders, dir, &[]).await?.unwrap_or_default();
+            known.extend(path.split(|byte| *byte == b'/').flat_map(Name::new));
+        }
+        match self.may(LIST, permissions.as_ref()) {
+            true => self.path_through(leaders, dir, place, &known, usize::MAX).await,
+            false => Ok(None),
+        }
+    }
+
     /// Whether they may read and search a directory, once they have reached it.
     pub async fn may_list(&self, leaders: &Leaders<'_>, dir: Ino) -> Result<bool> {
         if *self == Self::Operator {
@@ -98,35 +102,15 @@ impl Viewer {
         Ok(self.may(LIST, found.permissions.as_ref()))
     }
 
-    /// The check of acl(5). Below level 7 shards give no permissions.
+    pub fn may_search(&self, permissions: Option<&Permissions>) -> bool {
+        self.may(SEARCH, permissions)
+    }
+
     fn may(&self, needed: u16, permissions: Option<&Permissions>) -> bool {
-        let Some(Permissions { uid: owner, gid, mode, acl }) = permissions else {
-            return *self == Self::Operator;
-        };
-        let grants = |bits: u16| bits & needed == needed;
-        // With a list, the mode shows its mask in the group's place.
-        let (of_owner, mask, of_others) = (mode >> 6, mode >> 3, *mode);
-        let rules = acl.as_deref().map_or_else(|| vec![(TAG_OWNING_GROUP, mask, 0)], rules_of);
-        let (uid, groups) = match self {
-            Self::Operator => return true,
-            Self::Anyone => {
-                return grants(
-                    rules.iter().fold(of_owner & mask & of_others, |all, it| all & it.1),
-                );
-            }
-            Self::User { uid, groups } => (uid, groups),
-        };
-        let own = rules.iter().find(|(tag, _, id)| *tag == TAG_USER && id == uid);
-        let mut of_groups = rules.iter().filter(|(tag, _, id)| match *tag {
-            TAG_OWNING_GROUP => groups.contains(gid),
-            TAG_GROUP => groups.contains(id),
-            _ => false,
-        });
-        match own {
-            _ if uid == owner => grants(of_owner),
-            Some((_, bits, _)) => grants(bits & mask),
-            None if of_groups.clone().next().is_none() => grants(of_others),
-            None => of_groups.any(|(_, bits, _)| grants(bits & mask)),
+        match self {
+            Self::Operator => true,
+            Self::User(user) => permissions.is_some_and(|it| it.allow(user, needed)),
+            Self::Anyone => permissions.is_some_and(|it| it.allow_everyone(needed)),
         }
     }
 }
@@ -135,14 +119,10 @@ async fn locate(leaders: &Leaders<'_>, ino: Ino, cookie: Option<u64>) -> Result<
     leaders.ask(ino.shard(), &Locate { ino, cookie }).await
 }
 
-fn rules_of(acl: &[u8]) -> Vec<(u8, u16, u32)> {
-    let (rules, _) = acl.get(RULES_AT..).unwrap_or_default().as_chunks::<8>();
-    let rule = |&[tag, _, bits, _, id @ ..]: &[u8; 8]| (tag, bits.into(), u32::from_le_bytes(id));
-    rules.iter().map(rule).collect()
-}
-
 #[cfg(test)]
 mod tests {
+    use baton_wire::rights::{TAG_GROUP, TAG_OWNING_GROUP, TAG_USER};
+
     use super::*;
 
     /// Whether the owner, user 2, members of the owning group and of group 20, a stranger, and anyone may list.
@@ -150,7 +130,7 @@ mod tests {
         let list = rules.iter().flat_map(|&(tag, bits, id)| [tag, 0, bits, 0, id, 0, 0, 0]);
         let acl = (!rules.is_empty()).then(|| [2, 0, 0, 0].into_iter().chain(list).collect());
         let permissions = Permissions { uid: 1, gid: 10, mode, acl };
-        let user = |uid, group| Viewer::User { uid, groups: vec![99, group] };
+        let user = |uid, group| Viewer::User(User { uid, groups: vec![99, group] });
         [user(1, 10), user(2, 10), user(3, 10), user(4, 20), user(5, 50), Viewer::Anyone]
             .map(|viewer| viewer.may(LIST, Some(&permissions)).into())
     }

@@ -160,3 +160,40 @@ fn vast_holes_are_neither_read_nor_taken_for_equal_to_data() {
         refused 'other contents' timeout 60 baton import --check mnt/0/a mnt/0/import"#
     ));
 }
+
+#[test]
+fn a_slip_in_an_argument_makes_nothing_and_an_odd_name_can_still_be_reached() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        mkdir show mnt/0/old; echo frame > show/f
+        for slip in $'shows\r' 'shows ' '$SHOW' $'old/\r'; do
+            refused 'the path' baton import show "mnt/0/$slip"
+            refused 'the path' baton cp -r show "mnt/0/$slip"
+        done
+        refused 'does not show' baton import $'show\r' mnt/0/shows
+        refused 'only a shell' baton import show '~/shows'
+        refused 'does not show' baton rm -rf $'mnt/0/old\r'
+        refused 'does not show' baton warm $'mnt/0/old\r'
+        refused 'does not show' baton explain $'mnt/0/old\r'
+        refused 'does not show' baton status -c $'.\r'
+        refused 'does not show' baton invite --transient --token-file $'token\r'
+        refused 'does not show' baton evict $'4\r'
+        refused 'does not show' baton status $'--all\r'
+        [ "$(ls -A mnt/1 mnt/1/old | xargs)" = 'mnt/1: old mnt/1/old:' ]
+
+        for odd in $'Icon\r' 'padded '; do
+            mkdir "$odd"; echo kept > "$odd/$odd"
+            baton import "$odd" "mnt/0/$odd"; baton import "$odd" "mnt/0/$odd/again"
+            baton cp "mnt/0/$odd/$odd" "mnt/0/old/$odd"; baton cp show/f "mnt/0/old/$odd"
+            baton warm "mnt/0/$odd"; baton explain "mnt/0/$odd/again/$odd"
+            baton rm -r "mnt/0/$odd" "mnt/0/old/$odd"; baton rm -rf "mnt/0/$odd"
+        done
+        [ "$(ls -A mnt/1 mnt/1/old | xargs)" = 'mnt/1: old mnt/1/old:' ]
+        for name in $'\xe2\x80\x8c'.txt $'caf\xe9' "'Til Dawn" '“Final” cut' '~$report.docx' '$RECYCLE.BIN' 'a\b'; do
+            baton cp show/f "mnt/0/old/$name"; baton import show "mnt/0/$name"
+            cmp "mnt/1/old/$name" "mnt/1/$name/f"
+        done
+        baton snapshot schedule --every $'1 Day\r' | grep 'every 24h'
+        baton fsck --quick --wait 1m"#
+    ));
+}

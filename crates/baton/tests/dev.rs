@@ -47,6 +47,27 @@ fn up_lays_out_five_nodes_and_down_keeps_their_data() {
 }
 
 #[test]
+fn a_crowd_without_kernels_leaves_files_that_a_real_mount_sees() {
+    let cluster = Cluster::up();
+    let crowd = "baton bench crowd";
+    let small = ". --mounts 6 --warmup 0 --seconds 2 --size 100";
+    let said = cluster.sh(&format!("{crowd} create {small} --rename --entries 7 --listers 1"));
+    assert!(said.contains(" tasks/s") && said.contains("slowest listing"), "{said}");
+    let left = "cd mnt/0/crowd.*; ls old.* | wc -l; stat -c %s [0-9]* | sort -u; ls | grep -c tmp";
+    assert_eq!(cluster.sh(&format!("{left} || true")), "7\n100\n0\n");
+
+    // The same workstations join again.
+    cluster.sh(&format!("{crowd} hold {small} --active 2"));
+    let writers = "cat mnt/1/crowd.*/manifest | od -An -v -w1 -tu1 | sort -u | tr -d ' '";
+    assert_eq!(cluster.sh(writers), "0\n1\n");
+
+    let said = cluster.sh(&format!("! {crowd} hold {small} --active 6 --listers 1 2>&1"));
+    assert!(said.contains("need --mounts 7"), "{said}");
+    cluster.dev("down", &[]);
+    assert!(cluster.sh(&format!("! {crowd} hold . 2>&1")).contains("no node is running"));
+}
+
+#[test]
 fn a_round_trip_slows_each_commit_and_leaves_nothing_behind() {
     let cluster = Cluster::up_with(&["--round-trip-ms", " 20 "]);
     let began = Instant::now();
@@ -62,7 +83,7 @@ fn a_round_trip_slows_each_commit_and_leaves_nothing_behind() {
     assert_eq!(rules_and_queues(), "1\n1\n");
     cluster.dev("down", &[]);
     assert_eq!(rules_and_queues(), "0\n0\n");
-    for bad in ["-1", "2ms", "nan", "1e9"] {
+    for bad in ["-1", "2x", "2s", "nan", "1e9"] {
         let said = cluster.sh(&format!("! baton dev up . --round-trip-ms={bad} 2>&1"));
         assert!(said.contains("invalid value"), "{said}");
     }

@@ -40,7 +40,10 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
         baton invite -c 1/node.toml --workstations >mounting & await grep -Eq '[0-9a-f]{{64}}' mounting
         join mounting --address $net.7 --snapshots 7/past $(place 7); wait $!
         for i in 6 7; do start $i; await mountpoint -q $i/mnt; grep hello $i/mnt/greeting; done
-        baton snapshot create first -c 1; await grep hello 7/past/first/greeting
+        baton snapshot create first -c 1; await grep hello 7/past/first/greeting; await grep hello 6/mnt-snapshots/first/greeting
+        baton invite -c 1/node.toml --workstations >exporting & await grep -Eq '[0-9a-f]{{64}}' exporting
+        join exporting --address $net.9 --export / $(place 9); wait $!
+        start 9; await grep hello 9/mnt/greeting
 
         fails 'used up or expired' join storing --address $net.8 $(place 8)
         fails 'token expired' baton invite -c 1/node.toml --minutes 0
@@ -50,17 +53,37 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
 }
 
 #[test]
+fn a_storage_node_is_told_if_its_data_shares_a_file_system() {
+    Cluster::empty().sh(&format!(
+        r#"{MACHINES}
+        trap 'umount -l disk?' EXIT
+        for i in 1 2 3 4 5; do mkdir disk$i; mount -t tmpfs -o mode=755 none disk$i; done
+        mkdir disk1/lost+found disk3/scratch; mkdir disk4/part; umount disk5; mount --bind disk4/part disk5
+        printf %064d $RANDOM$RANDOM >token
+        enrol() {{ baton "${{@:3}}" --token-file token -c $1/node.toml --data-dir $2 --no-mount >said$1 2>&1; }}
+        enrol 1 disk1/baton/data init $net.1 & waiting=($!)
+        await grep -q "$(cat token)" said1
+        for node in '2 disk2' '3 disk3/baton/data' '4 disk4/data' '5 disk5'; do
+            enrol $node join $net.1 --address $net.${{node% *}} & waiting+=($!)
+        done
+        for job in ${{waiting[@]}}; do wait $job; done
+        [ "$(grep -l 'shares its file system' said? | xargs)" = 'said3 said4 said5' ]"#
+    ));
+}
+
+#[test]
 fn transient_mounts_come_and_go_on_one_invitation_until_it_is_revoked() {
     Cluster::empty().sh(&format!(
         r#"{MACHINES}
         printf %064d $RANDOM$RANDOM >founding
         store() {{ echo --token-file founding --config $1/node.toml --data-dir $1/data --no-mount; }}
-        baton init $net.1 $(store 1) >out & waiting=($!)
+        baton init $net.1 --acls $(store 1) >out & waiting=($!)
         await grep -q 'baton join' out
         for i in 2 3 4 5; do baton join $net.1 --address $net.$i $(store $i) & waiting+=($!); done
         for job in ${{waiting[@]}}; do wait $job; done
         for i in 1 2 3 4 5; do start $i; done
         await baton status -c 1
+        is_declared() {{ {{ baton status -c 1 || true; }} | grep 'ACLs *declared'; }}; await is_declared
 
         baton invite -c 1/node.toml --transient --token-file token >lasting & lobby=$!
         await grep -q 'baton join' lasting

@@ -6,7 +6,9 @@
 //! `scripts/test` gives each trial eight cores. Fewer would test the machine, not the file system, so
 //! with a plain `cargo test`, name one trial or limit `--test-threads`.
 
-use std::process::Command;
+use std::{collections::BTreeSet, process::Command};
+
+const ONLY_X12: &str = "nothing went wrong but interrupted appends";
 
 fn trial(scenario: &str, options: &[&str]) {
     for seed in baton_testkit::seeds(scenario) {
@@ -14,12 +16,38 @@ fn trial(scenario: &str, options: &[&str]) {
         let mut baton = Command::new(env!("CARGO_BIN_EXE_baton"));
         baton.args(["check", "run", scenario]).arg(dir).arg(format!("--seed={seed}"));
         let output = baton.args(options).output().unwrap();
-        println!(
-            "{}{}",
-            String::from_utf8_lossy(&output.stdout),
-            String::from_utf8_lossy(&output.stderr)
-        );
-        assert!(output.status.success(), "a promise was broken");
+        let [verdict, errors] =
+            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+        println!("{verdict}{errors}");
+        // A log that is cut short keeps only this message.
+        assert!(output.status.success(), "seed {seed}: {}\n{errors}", evidence(&verdict));
+    }
+}
+
+/// The first line lets `expected-failures.txt` excuse X12, and nothing else that went wrong beside it.
+fn evidence(verdict: &str) -> String {
+    let is_failure = |line: &str| line.starts_with("BROKEN") || line.starts_with("UNTESTED");
+    let rest = verdict.lines().skip_while(|line| !is_failure(line));
+    let lines = Vec::from_iter(rest.filter(|line| !line.starts_with("kept")));
+    // Each breach has its kind on one line, and its calls further in.
+    let breaches = lines.iter().skip(1).map_while(|line| line.strip_prefix("    "));
+    let kinds = BTreeSet::from_iter(breaches.filter(|line| !line.starts_with(' ')));
+    let is_x12 = lines.iter().filter(|line| is_failure(line)).count() == 1
+        && kinds == ["an append was interrupted"].into();
+    format!("{}\n{}", if is_x12 { ONLY_X12 } else { "a promise was broken" }, lines.join("\n"))
+}
+
+#[test]
+fn an_interrupted_append_excuses_no_other_breach() {
+    let append = "BROKEN    no call fails (1 of 9)\n    an append was interrupted\n      node 0\n";
+    let is_excused = |before: &str, after: &str| {
+        let end = "kept      fsck (1 checked)\nStarve [0] for 20 s\n    longest wait: 8.0 s\n";
+        evidence(&format!("Starve on 5 nodes\n{before}{append}{after}{end}")).contains(ONLY_X12)
+    };
+    assert!(is_excused("kept      names (9 checked)\n", ""));
+    assert!(!is_excused("", "    errno 5\n      node 1\n"));
+    for other in ["BROKEN    saved files (1 of 9)\n    lost\n", "UNTESTED  saved files\n"] {
+        assert!(!is_excused(other, "") && !is_excused("", other));
     }
 }
 
@@ -71,6 +99,16 @@ fn two_nodes_return_with_older_disks() {
 #[test]
 fn a_majority_and_then_every_node_is_killed() {
     trial("blackout", &[]);
+}
+
+#[test]
+fn a_starved_daemon_costs_no_error() {
+    trial("starve", &[]);
+}
+
+#[test]
+fn a_node_that_was_declared_dead_returns() {
+    trial("known-death", &[]);
 }
 
 #[test]

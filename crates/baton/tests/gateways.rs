@@ -138,6 +138,20 @@ os.ftruncate(own, 1); assert os.pread(own, 2, 0) == b"b"'
     "#);
 }
 
+#[test]
+fn a_program_whose_name_only_begins_like_sambas_is_not_bound_by_locks() {
+    Cluster::up().sh(r#"
+        python3 -c 'import errno, fcntl, os
+held = os.open("mnt/2/scene", os.O_RDWR | os.O_CREAT); os.write(held, b"aa"); fcntl.lockf(held, fcntl.LOCK_EX)
+def truncate_as(program):
+    with open("/proc/self/comm", "w") as name: name.write(program)
+    try: os.ftruncate(os.open("mnt/0/scene", os.O_WRONLY), 1)
+    except OSError as error: return error.errno
+assert truncate_as("smbd[10.0.0.7]") == errno.ETXTBSY
+assert truncate_as("smbdump") is None'
+    "#);
+}
+
 /// The kernel splits such a read into many requests.
 #[test]
 fn samba_does_not_get_half_of_a_locked_update_in_one_large_read() {

@@ -80,6 +80,8 @@ fn the_dashboard_and_the_alerts_ask_only_for_metrics_that_exist() {
         words.filter(|word| word.starts_with("baton_") || word.starts_with("process_")).collect()
     }
     let cluster = Cluster::up();
+    // Only a mirror has a lag.
+    cluster.sh("baton mirror / copy");
     let address = cluster.web_address(0);
     let served = http_get(&address, "/metrics") + &http_get(&address, "/metrics/cluster");
     let dashboard = include_str!("../../../packaging/monitoring/grafana.json");

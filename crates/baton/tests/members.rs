@@ -65,6 +65,40 @@ fn maintenance_eviction_and_the_cap_show_in_the_status() {
         flock --timeout 5 mnt/0/locked true");
 }
 
+#[test]
+fn parked_nodes_are_stopped_together_and_brought_back() {
+    let cluster = Cluster::up_with(&["--nodes", "8", "--mounts", "2"]);
+    within(Duration::from_secs(30), || (status(&cluster)["safety"] == "safe").then_some(()));
+    cluster.sh("head -c 20M /dev/urandom > original && cp original mnt/0/scene");
+    assert!(cluster.sh("! baton park 4 2>&1").contains("fewer than five"));
+    assert!(cluster.sh("! baton park 2 --among 7 2>&1").contains("only 1 of those"));
+    assert!(cluster.sh("! baton park 1 --among 70 2>&1").contains("no node 70"));
+    assert!(cluster.sh("baton park 2 --dry-run").contains("with no data copied"));
+    assert_eq!(status(&cluster)["nodes"].to_string().matches("\"parked\":true").count(), 0);
+
+    let said = cluster.sh("baton park 2 --among '6, 7' --survive 1");
+    assert!(said.contains("any one more node may fail"), "{said}");
+    cluster.dev("kill", &["6", "7"]);
+    cluster.sh("cmp original mnt/1/scene && cp original mnt/1/frame");
+    let is_settled = |it: &Value| {
+        it["safety"] == "degraded"
+            && (6..8).all(|node| !it["nodes"][node]["silent_seconds"].is_null())
+    };
+    within(Duration::from_secs(30), || is_settled(&status(&cluster)).then_some(()));
+
+    cluster.dev("restart", &["6"]);
+    within(Duration::from_secs(30), || {
+        status(&cluster)["nodes"][6]["silent_seconds"].is_null().then_some(())
+    });
+    assert!(cluster.sh("! baton park --end 2>&1").contains("still parked: 7."));
+    cluster.dev("restart", &["7"]);
+    within(Duration::from_secs(30), || {
+        status(&cluster)["nodes"][7]["silent_seconds"].is_null().then_some(())
+    });
+    assert!(cluster.sh("baton park --end").contains("Back in service: 7."));
+    cluster.sh("baton fsck --wait 60 && cmp original mnt/0/frame");
+}
+
 /// An open bug: it knows only the seeds that it was given when it joined.
 #[test]
 fn a_workstation_mounts_again_after_all_the_nodes_of_its_first_day_have_been_retired() {

@@ -60,6 +60,20 @@ fn a_runaway_job_gets_edquot_and_nobody_else_does() {
 }
 
 #[test]
+fn df_shows_what_is_used_of_a_quota_that_the_cluster_could_not_hold() {
+    let cluster = Cluster::up();
+    sh(&cluster, "mkdir mnt/0/show; baton quota set show --bytes 1000T");
+    let df =
+        |columns| sh(&cluster, &format!("df -BM --output={columns} mnt/1/show | tail -1 | xargs"));
+    assert_eq!(df("used,iused"), "0M 0\n");
+    sh(
+        &cluster,
+        "head -c 5M /dev/urandom > mnt/0/show/scene; baton quota set show --files 1000000000000",
+    );
+    assert_eq!(df("used,itotal,iused"), "5M 1000000000000 1\n");
+}
+
+#[test]
 fn baton_du_adds_up_a_tree_by_directory_and_by_owner() {
     let cluster = Cluster::up();
     sh(

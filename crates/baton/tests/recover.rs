@@ -22,7 +22,7 @@ fn studio() -> Cluster {
         fs::write(dir.join("out/log"), [shot; 100]).unwrap();
         fs::write(dir.join("out/frame"), vec![shot; 100_000]).unwrap();
     }
-    cluster.sh("baton import backup/show mnt/0/show");
+    cluster.sh("baton import backup/show mnt/0/show; baton mirror / vault");
     cluster
 }
 
@@ -43,9 +43,12 @@ fn destroy_and_recover(cluster: &Cluster, lost: &[usize]) -> (String, Vec<String
     let (tree, other) = (mounts.next().unwrap(), mounts.next().unwrap());
     let restoring = recipes("Restoring what was lost", "");
     let printed = cluster.sh(&format!(
-        "exec 2>&1; set +e; LOST='{names}' TREE={} LAST=last BACKUP=$PWD/backup\n{}
+        "exec 2>&1; set +e; LOST='{names}' TREE={} MIRROR=vault\n{}
         baton fsck --removed > restore.txt; baton fsck --lost >> restore.txt
-        ({})\n{}\nbaton fsck --wait 3600",
+        ({})\n{}
+        # The mirror's snapshot has any ruined chunk too, and the runbook says to delete such snapshots.
+        baton snapshot list | grep -o '^mirror-[^ ]*' | xargs -r baton snapshot delete
+        baton fsck --wait 3600",
         tree.display(),
         recipe("Three or more disks are destroyed", ""),
         restoring[0],
@@ -105,4 +108,29 @@ fn the_runbooks_steps_restore_a_shard_whose_five_disks_are_destroyed() {
     let log = |dir: &Path| fs::read(dir.join("log")).unwrap();
     let original = cluster.dir().join(format!("backup/{shot}/out"));
     assert_eq!(log(&mount.join("lost+found").join(out.trim())), log(&original));
+}
+
+#[test]
+fn the_runbooks_steps_let_a_workstation_in_again_with_no_remount() {
+    let cluster = Cluster::up_with(&["--nodes", "8", "--mounts", "9"]);
+    let list = r#"{ baton status --all || [ $? = 3 ]; } | awk '$NF == "seat" {print $1}'"#;
+    let seats = numbers(&cluster.sh(list));
+    let lost = format!("{} {} {}", seats[0], seats[1], seats[2]);
+    let printed = cluster.sh(&format!(
+        "exec 2>&1; baton fsck --quick; baton dev kill . {lost}; baton dev wipe . {lost}
+        baton recover --lost {lost} --yes | tail -1 | grep '`baton readmit` lets them in'
+        (baton status || true) | grep 'shut out'
+        if mkdir mnt/8/early; then exit 1; fi
+        if baton status -c conf/8 2>diagnosis; then exit 1; fi
+        grep 'this machine is shut out' diagnosis; grep '`baton readmit`' diagnosis
+        if grep -e 'NOT answer' -e --lost diagnosis; then exit 1; fi
+        baton explain --recent -c conf/8 | grep 'user 0, '
+        set +e; LOST='{lost}'\n{}
+        mkdir mnt/8/late && (baton status -c conf/8 || true) | grep '^Nodes '",
+        recipe("Three or more disks are destroyed", "")
+    ));
+    assert!(
+        printed.contains("Workstations 8 have been let in.\nThey have all mounted"),
+        "{printed}"
+    );
 }

@@ -20,8 +20,6 @@ use libc::{
 };
 
 const PATIENT: Duration = Duration::from_secs(30);
-/// Long enough for a request to have reached its queue.
-const A_WHILE: Duration = Duration::from_millis(700);
 
 fn open(mount: &Path) -> File {
     let mut options = OpenOptions::new();
@@ -44,6 +42,16 @@ fn fcntl(
     }
 }
 
+/// Waits until the file's leader has this many requests in its queue for locks.
+#[track_caller]
+fn await_waiters(cluster: &Cluster, count: usize) {
+    within(PATIENT, || {
+        let report = cluster.sh("baton explain mnt/0/file --json");
+        let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+        (report["waiters"].as_array().unwrap().len() == count).then_some(())
+    });
+}
+
 fn is_busy(result: io::Result<libc::flock>) -> bool {
     result.is_err_and(|error| error.raw_os_error() == Some(libc::EAGAIN))
 }
@@ -61,7 +69,7 @@ fn range_locks_exclude_other_nodes_and_end_at_close() {
     assert_eq!((c_int::from(holder.l_type), holder.l_start, holder.l_len), (F_WRLCK, 10, 10));
 
     let waiter = thread::spawn(move || fcntl(&second, F_SETLKW, F_WRLCK, 0, 0).map(drop));
-    thread::sleep(A_WHILE);
+    await_waiters(&cluster, 1);
     assert!(!waiter.is_finished());
     drop(first);
     waiter.join().unwrap().unwrap();
@@ -93,13 +101,13 @@ fn flock_waiters_on_other_nodes_are_served_in_turn() {
     holder.lock().unwrap();
     assert!(matches!(open(&cluster.mount(1)).try_lock_shared(), Err(TryLockError::WouldBlock)));
     let (served, order) = std::sync::mpsc::channel();
-    for node in [3, 1, 4, 2] {
+    for (place, node) in [3, 1, 4, 2].into_iter().enumerate() {
         let (file, served) = (open(&cluster.mount(node)), served.clone());
         thread::spawn(move || {
             file.lock().unwrap();
             served.send(node).unwrap();
         });
-        thread::sleep(A_WHILE);
+        await_waiters(&cluster, place + 1);
     }
     drop(holder);
     assert_eq!([(); 4].map(|()| order.recv_timeout(PATIENT).unwrap()), [3, 1, 4, 2]);
@@ -138,7 +146,7 @@ fn a_signal_ends_a_wait_for_a_lock_and_leaves_nothing_queued() {
     let [holder, waiting, late] = [0, 1, 2].map(|node| open(&cluster.mount(node)));
     fcntl(&holder, F_OFD_SETLK, F_WRLCK, 0, 0).unwrap();
     let waiter = thread::spawn(move || (fcntl(&waiting, F_OFD_SETLKW, F_WRLCK, 0, 0), waiting));
-    thread::sleep(A_WHILE);
+    await_waiters(&cluster, 1);
     within(PATIENT, || {
         // SAFETY: the thread has not been joined, so its id is still valid.
         unsafe { libc::pthread_kill(waiter.as_pthread_t(), libc::SIGUSR1) };

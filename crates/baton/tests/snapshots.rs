@@ -133,7 +133,7 @@ fn bad_requests_about_snapshots_are_refused_and_change_nothing() {
         grep -q 'every 5m, keeping 24 recent, 48 hourly and 30 daily' before
         refused 'of that name already' baton snapshot create one
         refused 'letters, digits' baton snapshot create ../up
-        refused 'no snapshot "two"' baton snapshot delete two
+        refused 'no snapshot "two"' baton snapshot delete one two
         refused 'no snapshot "two"' baton snapshot mount two then
         refused 'not empty' baton snapshot mount one conf
         refused 'Not a directory' baton snapshot mount one before
@@ -160,27 +160,72 @@ fn a_name_that_is_given_again_never_shows_the_deleted_snapshot() {
     );
 }
 
-#[test]
-fn a_program_that_is_inside_a_snapshot_reads_no_more_once_it_is_deleted() {
+/// Has a program open a file of a snapshot that node 4 shows at `place`, and read it. Once the fault has begun and
+/// the snapshot's deletion has returned, the first try of each call must fail or wait. Gives how each ended.
+fn read_after_deletion(place: &str, fault: &str) -> String {
     let cluster = Cluster::up();
-    Studio(&cluster).sh(
+    Studio(&cluster).sh(&format!(
         r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/4/node.toml
-        baton dev reload . 4; mkdir mnt/0/show; echo secret > mnt/0/show/scene; baton snapshot create leak
-        python3 -c 'import errno, os, subprocess, time
-show = os.open("past/leak/show", os.O_RDONLY)
+        baton dev reload . 4 >&2; mkdir mnt/0/show; echo secret > mnt/0/show/scene
+        baton snapshot create leak >&2
+        baton snapshot mount leak then --foreground > mounted & server=$!
+        trap 'kill -CONT $server {daemon}; kill $server' EXIT
+        until [ -s mounted ]; do kill -0 $server; sleep 0.1; done
+        FAULT="{fault}" python3 -c 'import errno, os, subprocess, threading
+show = os.open("{place}/show", os.O_RDONLY)
 scene = os.open("scene", os.O_RDONLY, dir_fd=show)
 calls = lambda: os.pread(scene, 6, 0), lambda: os.open("scene", os.O_RDONLY, dir_fd=show)
 assert calls[0]() == calls[0]() == b"secret"
-subprocess.run("baton snapshot delete leak".split(), check=True)
-deadline = time.monotonic() + 15
-for call in calls:
-    try:
-        while call():
-            assert time.monotonic() < deadline, "it can still be read"
-            time.sleep(0.05)
-    except OSError as error:
-        assert error.errno == errno.ESTALE, error'"#,
-    );
+subprocess.run(os.environ["FAULT"] + " >&2 && baton snapshot delete leak >&2", shell=True, check=True)
+ends = ["waits", "waits"]
+def attempt(at):
+    try: calls[at](); ends[at] = "succeeds"
+    except OSError as error: ends[at] = errno.errorcode[error.errno]
+threads = [threading.Thread(target=attempt, args=[at]) for at in (0, 1)]
+for thread in threads: thread.start()
+for thread in threads: thread.join({patience})
+print(*ends)
+os.system(f"kill -CONT {daemon} '$server'")'"#,
+        daemon = cluster.pid(4),
+        patience = if fault.contains("STOP") { 1 } else { 30 },
+        fault = fault.replace("DAEMON", &cluster.pid(4).to_string()),
+    ))
+}
+
+#[test]
+fn a_program_that_is_inside_a_snapshot_reads_no_more_once_it_is_deleted() {
+    assert_eq!(read_after_deletion("past/leak", "true"), "ESTALE ESTALE\n");
+}
+
+#[test]
+fn a_commands_mount_serves_nothing_of_a_deleted_snapshot() {
+    assert_eq!(read_after_deletion("then", "true"), "ESTALE ESTALE\n");
+}
+
+#[test]
+fn a_node_that_is_cut_off_serves_nothing_of_a_snapshot_that_has_been_deleted() {
+    assert_eq!(read_after_deletion("past/leak", "baton dev isolate . 4"), "EIO EIO\n");
+}
+
+#[test]
+fn a_node_that_is_stopped_serves_nothing_of_a_deleted_snapshot() {
+    assert_eq!(read_after_deletion("past/leak", "kill -STOP DAEMON"), "waits waits\n");
+}
+
+#[test]
+fn a_commands_mount_that_is_stopped_serves_nothing_of_a_deleted_snapshot() {
+    assert_eq!(read_after_deletion("then", "kill -STOP $server"), "waits waits\n");
+}
+
+#[test]
+fn a_commands_mount_serves_nothing_while_it_cannot_hear_of_deletions() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(r#"echo secret > mnt/0/scene; baton snapshot create leak
+        baton snapshot mount leak then; cat then/scene
+        baton dev kill . 0 1 2
+        SECONDS=0
+        while cat then/scene 2> error; do ((SECONDS < 15)); sleep 0.1; done
+        grep 'Input/output error' error"#);
 }
 
 #[test]
@@ -194,19 +239,6 @@ fn a_bind_mount_of_the_snapshots_and_their_open_files_outlast_reloads() {
         baton dev reload . 4 && baton dev reload . 4 &
         while kill -0 $!; do [ $(cat view/good/b) = b ]; done
         wait $!; [ $(cat <&3) = a ]; [ $(cat view/good/b) = b ]"#,
-    );
-}
-
-#[test]
-fn a_node_that_is_cut_off_serves_nothing_of_a_snapshot_that_has_been_deleted() {
-    let cluster = Cluster::up();
-    Studio(&cluster).sh(
-        r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/4/node.toml
-        baton dev reload . 4; echo secret > mnt/0/scene; baton snapshot create leak
-        exec 3<past/leak/scene; cat past/leak/scene
-        baton dev isolate . 4; baton snapshot delete leak
-        SECONDS=0
-        while grep secret /dev/fd/3; do ((SECONDS < 15)); sleep 0.1; done"#,
     );
 }
 
@@ -236,7 +268,7 @@ fn a_full_cluster_deletes_what_a_named_snapshot_has_and_gets_the_space_with_the_
         baton snapshot create full && rm -r mnt/1/out");
     let patience = Duration::from_secs(60);
     within(patience, || (studio.pinned_bytes() > 100 << 20).then_some(()));
-    studio.sh("(baton status || true) | grep 'frees nothing while a named snapshot has it'
+    studio.sh("(baton status || true) | grep 'frees nothing while a snapshot has it'
         baton snapshot mount full then && cmp frame then/out/1 && baton fsck --quick
         baton snapshot delete full");
     within(patience, || (studio.pinned_bytes() == 0).then_some(()));
@@ -298,8 +330,8 @@ fn the_runbooks_nightly_backup_restores_into_an_empty_cluster() {
     let cluster = Cluster::up();
     let studio = Studio(&cluster);
     let back_up = |night| {
-        let values = format!("NEW=backup-{night} THEN=$PWD/then BACKUP=$PWD/copy LAST=$PWD/last");
-        studio.sh(&recipe("Backing up", &values))
+        let mirror = recipe("Backing up", "TREE=mnt/0 MIRROR=copy");
+        studio.sh(&format!("{mirror}; baton snapshot create backup-{night}"))
     };
     studio.sh(FILL);
     back_up(1);
@@ -319,7 +351,7 @@ fn the_runbooks_nightly_backup_restores_into_an_empty_cluster() {
     cluster.dev("down", &[]);
 
     let (empty, values) =
-        (Cluster::up(), format!("BACKUP={}/copy TREE=mnt/0", cluster.dir().display()));
+        (Cluster::up(), format!("MIRROR={}/copy TREE=mnt/0", cluster.dir().display()));
     empty.sh(&recipe("Restoring the backup", &values));
     assert_eq!(Studio(&empty).sh(look), before);
 }

@@ -74,7 +74,10 @@ fn top_finds_the_busy_file_and_the_busy_node() {
         within(PATIENCE, || {
             let top = ask(&cluster, &["top"]);
             let busiest = json!([top["files"][0]["name"], top["nodes"][0]["node"]]);
-            (busiest == json!(["/out/director's log", 4])).then_some(())
+            let job = ["node", "user", "pid"].map(|key| &top["jobs"][0][key]);
+            let names_job = json!(job) == json!([4, "root", std::process::id()])
+                && top["jobs"][0]["control_group"].as_str().is_some_and(|it| it.starts_with('/'));
+            (busiest == json!(["/out/director's log", 4]) && names_job).then_some(())
         });
     });
 }

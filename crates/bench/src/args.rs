@@ -4,6 +4,8 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use baton_durations::seconds;
+
 use crate::workload::Kind;
 
 const AFTER_HELP: &str = "\
@@ -62,13 +64,13 @@ pub struct Args {
     pub beside_mapping: bool,
     // This makes a comparison fair, and gains no speed. It is off because BatonFS's `close` is
     // durable already; what the extra call costs there was not measured by itself. Turn it on to
-    // compare with another file system, as journal/baseline.md and docs/benchmarks.md do.
+    // compare with another file system, as journal/measurements/baseline.md and docs/benchmarks.md do.
     /// Call fsync before closing a written file, for systems whose close is not durable.
     #[arg(long)]
     pub fsync: bool,
     // This measures for 3 s after 1, instead of 10 after 5. It is off because so short a run on so
     // few files is no basis for a published figure; how far the two differ was not measured. Turn
-    // it on for a first look, or for a load beside something else (journal/real-power-cuts.md).
+    // it on for a first look, or for a load beside something else (journal/decisions/testing/real-power-cuts.md).
     /// A short run on a twentieth of the files, for a first look.
     #[arg(long)]
     pub quick: bool,
@@ -79,8 +81,12 @@ pub struct Args {
     #[arg(long, default_value = "1000", value_name = "FILES")]
     pub per_dir: NonZeroUsize,
     /// Run the tasks as the user and group of this number, on files that root has set up for all to write.
-    #[arg(long, value_name = "UID", value_parser = clap::value_parser!(u32).range(1..u32::MAX.into()))]
+    /// With 0 they run as the files' owner [default for root: 65534, if that user can reach the mounts].
+    #[arg(long, value_name = "UID", value_parser = clap::value_parser!(u32).range(0..u32::MAX.into()))]
     pub user: Option<u32>,
+    /// Report the CPU time of the processes that DIR/*.pid name, for the warm-up and the measured time apart.
+    #[arg(long, value_name = "DIR")]
+    pub pid_dir: Option<PathBuf>,
     /// All content and all choices follow from this.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -99,6 +105,7 @@ pub struct Args {
     pub marks: Vec<Duration>,
     /// A shell command that prints lines of `NODE NAME NUMBER`. It runs as the measured time starts
     /// and ends, and each name's growth is reported (or its last value, if it ends in `_now`).
+    /// So are the longest waits in lines of `NODE waited MS UNIX_TIME_OF_END INODE WHAT...`.
     #[arg(long, value_name = "COMMAND")]
     pub probe: Option<String>,
     /// For a run on several machines: where machine 0 waits for the others, as HOST:PORT. Give all
@@ -152,12 +159,6 @@ impl Args {
         let scale = self.scale.unwrap_or(if self.quick { 0.05 } else { 1.0 });
         (full as f64 * scale).ceil() as usize
     }
-}
-
-fn seconds(text: &str) -> anyhow::Result<Duration> {
-    let value: f64 = text.parse()?;
-    anyhow::ensure!((0.0..=1e9).contains(&value), "must be between 0 and 1000000000");
-    Ok(Duration::from_secs_f64(value))
 }
 
 fn positive(text: &str) -> anyhow::Result<f64> {

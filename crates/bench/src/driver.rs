@@ -13,9 +13,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 
 use crate::content::mix;
+use crate::cpu::{Reading, Spent};
 use crate::farm::{Farm, lock};
 use crate::flaw::Flaw;
+use crate::phases::{Laps, Stopwatch};
 use crate::probe::{Probe, Readings};
+use crate::stalls::Stalls;
 use crate::trigger::Trigger;
 use crate::user::become_user;
 use crate::waits::{Outcome, Waits};
@@ -31,12 +34,12 @@ const REST_AFTER_FAILURE: Duration = Duration::from_millis(50);
 const PROBE_LEAD: Duration = Duration::from_secs(1);
 
 /// One task on a survivor. Times count from the start of the warm-up.
-#[derive(Clone, Copy)]
 pub struct Sample {
     pub mount: usize,
     pub due: Duration,
     pub end: Duration,
     pub outcome: Outcome,
+    pub laps: Laps,
 }
 
 pub struct Timings {
@@ -44,7 +47,9 @@ pub struct Timings {
     pub samples: Vec<Sample>,
     /// The background rounds that began in it.
     pub background: Waits,
-    pub readings: Readings,
+    pub probed: (Readings, Stalls),
+    /// In the warm-up, and in the measured time.
+    pub cpu: [Spent; 2],
     pub from: Duration,
     pub until: Duration,
 }
@@ -99,14 +104,14 @@ pub fn drive(
     let threads = run.spawn(args);
     let supervised = run.supervise(args, trigger, probe);
     run.over.store(true, SeqCst);
-    let (until, readings) = supervised?;
+    let (until, probed, cpu) = supervised?;
     run.await_threads(&threads);
 
     let mut samples = std::mem::take(&mut *lock(&run.samples));
     samples.extend(run.unserved(until));
     samples.retain(|sample| sample.end >= from && sample.due < until);
     let background = lock(&run.background).clone();
-    Ok(Timings { samples, background, readings, from, until })
+    Ok(Timings { samples, background, probed, cpu, from, until })
 }
 
 /// A machine's mounts have neighbouring numbers. In that order its tasks would all start together.
@@ -134,7 +139,7 @@ impl Run {
             let user = args.user;
             let thread = thread::spawn(move || {
                 user.map(become_user).transpose().expect("it was tried before the set-up");
-                run.work(Worker { id, mount, task: 0, rng });
+                run.work(Worker { id, mount, task: 0, rng, stopwatch: Stopwatch::new() });
             });
             threads.extend(self.farm.survives(mount).then_some(thread));
         }
@@ -145,9 +150,10 @@ impl Run {
         while let Some(due) = self.next_arrival(worker.mount) {
             let result = self.workload.task(&self.farm, &mut worker);
             let outcome = if result.is_ok() { Outcome::Done } else { Outcome::Failed };
+            let laps = worker.stopwatch.take();
             if self.farm.survives(worker.mount) {
                 let sample =
-                    Sample { mount: worker.mount, due, end: self.start.elapsed(), outcome };
+                    Sample { mount: worker.mount, due, end: self.start.elapsed(), outcome, laps };
                 lock(&self.samples).push(sample);
             }
             if let Err(flaw) = result {
@@ -214,7 +220,13 @@ impl Run {
             (self.started[mount].load(Relaxed)..)
                 .map(move |arrival| self.due(rate, mount, arrival))
                 .take_while(|&due| due < until)
-                .map(move |due| Sample { mount, due, end: until, outcome: Outcome::Unserved })
+                .map(move |due| Sample {
+                    mount,
+                    due,
+                    end: until,
+                    outcome: Outcome::Unserved,
+                    laps: Laps::new(),
+                })
         };
         self.farm.local_survivors().flat_map(waiting).collect()
     }
@@ -236,12 +248,19 @@ impl Run {
         args: &Args,
         mut trigger: Option<Trigger>,
         mut probe: Option<Probe>,
-    ) -> anyhow::Result<(Duration, Readings)> {
+    ) -> anyhow::Result<(Duration, (Readings, Stalls), [Spent; 2])> {
         let (from, until) = (self.idle.end, self.idle.end + args.measured());
+        // A fault may have ended every process, which is no reason to lose the other figures.
+        let read_cpu = || {
+            (Reading::of(args.pid_dir.as_deref()).unwrap_or_default(), lock(&self.samples).len())
+        };
+        let cold = read_cpu();
         self.watch("warming up", Duration::ZERO, self.idle.start, |_| Ok(true))?;
+        let warm = read_cpu();
         self.watch("idle", self.idle.start, from - args.idle.min(PROBE_LEAD), |_| Ok(true))?;
         probe.iter_mut().for_each(Probe::begin);
         self.sleep_until(from);
+        let first = read_cpu();
         if let Some(marker) = &args.while_exists {
             fs::write(marker, "").with_context(|| format!("creating {}", marker.display()))?;
         }
@@ -252,12 +271,13 @@ impl Run {
             let wanted = args.while_exists.as_ref().is_none_or(|marker| marker.exists());
             Ok(wanted && self.finished().is_none())
         })?;
+        let cpu = [(cold, warm), (first, read_cpu())].map(|(a, b)| b.0.since(&a.0, b.1 - a.1));
         let ended = self.finished().map_or(ended, |finished| finished.min(ended));
         ensure!(ended >= from, "the pass ended during the warm-up");
         self.over.store(true, SeqCst);
-        let readings = probe.map(Probe::end).transpose().context("the --probe command")?;
+        let probed = probe.map(Probe::end).transpose().context("the --probe command")?;
         trigger.map(Trigger::finish).transpose().context("the --fault command")?;
-        Ok((ended, readings.unwrap_or_default()))
+        Ok((ended, probed.unwrap_or_default(), cpu))
     }
 
     fn watch(

@@ -7,14 +7,17 @@
 
 mod args;
 mod content;
+mod cpu;
 mod crew;
 mod driver;
 mod farm;
 mod flaw;
 mod mapping;
+mod phases;
 mod probe;
 mod progress;
 mod report;
+mod stalls;
 mod trigger;
 mod user;
 mod waits;
@@ -56,8 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 pub fn measure(args: &Args) -> anyhow::Result<Report> {
     workload::check_options(args)?;
     let trigger = args.fault.as_deref().map(Trigger::arm_aloud).transpose()?;
-    let probe = args.probe.as_deref().map(Probe::arm).transpose()?;
-    let umask = args.user.map(user::prepare).transpose()?;
+    let probe = args.probe.as_deref().map(|it| Probe::arm(it, args.machine)).transpose()?;
+    let args = &Args { user: user::choose(args)?, ..args.clone() };
+    cpu::Reading::of(args.pid_dir.as_deref())?;
+    let umask = args.user.map(|_| rustix::process::umask(rustix::fs::Mode::empty()));
     let farm = Arc::new(Farm::create(args)?);
     let workload = workload::prepare(args, &farm)?;
     farm.end_set_up();
@@ -65,8 +70,9 @@ pub fn measure(args: &Args) -> anyhow::Result<Report> {
     umask.map(rustix::process::umask);
     workload.audit(&farm);
     let results = farm.crew.gather(Results::new(args, &farm, timings, workload.notes()))?;
+    let report = Report::new(args, &farm, results);
     if args.machine == 0 && !args.keep && args.dir.is_none() {
         farm.tidy();
     }
-    Ok(Report::new(args, &farm, results))
+    Ok(report)
 }

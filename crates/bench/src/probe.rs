@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use serde::Serialize;
 
+use crate::stalls::{self, Stalls};
 use crate::trigger::Trigger;
 
 /// A figure with this ending is reported as it stands at the end, not by how much it grew.
@@ -19,16 +20,20 @@ pub struct Probe {
     first: Option<Trigger>,
     before: Option<JoinHandle<anyhow::Result<String>>>,
     last: Trigger,
+    machine: usize,
+    began: SystemTime,
 }
 
 impl Probe {
-    pub fn arm(command: &str) -> anyhow::Result<Self> {
-        Ok(Self { first: Some(Trigger::arm(command)?), before: None, last: Trigger::arm(command)? })
+    pub fn arm(command: &str, machine: usize) -> anyhow::Result<Self> {
+        let (first, last) = (Some(Trigger::arm(command)?), Trigger::arm(command)?);
+        Ok(Self { first, before: None, last, machine, began: SystemTime::now() })
     }
 
     /// Starts the first reading, unless that has been done.
     pub fn begin(&mut self) {
         if let Some(first) = self.first.take() {
+            self.began = SystemTime::now();
             self.before = Some(thread::spawn(|| first.run()));
         }
     }
@@ -42,7 +47,7 @@ impl Probe {
     }
 
     /// A line that only one of the two outputs has, such as a dead node's, is left out.
-    pub fn end(self) -> anyhow::Result<Readings> {
+    pub fn end(self) -> anyhow::Result<(Readings, Stalls)> {
         let after = self.last.run()?;
         let before =
             self.before.and_then(|thread| thread.join().ok()).context("no first probe")??;
@@ -53,7 +58,7 @@ impl Probe {
                 readings.entry(name.into()).or_default().push(reading);
             }
         }
-        Ok(readings)
+        Ok((readings, Stalls::parse(&after, self.began, self.machine)))
     }
 }
 
@@ -62,7 +67,7 @@ fn parse(output: &str) -> BTreeMap<(&str, &str), f64> {
         let mut words = line.split_whitespace();
         Some(((words.next()?, words.next()?), words.next()?.parse().ok()?))
     });
-    lines.collect()
+    lines.filter(|((_, name), _)| *name != stalls::NAME).collect()
 }
 
 /// One figure, over all the nodes.
@@ -71,6 +76,7 @@ pub struct Spread {
     pub nodes: usize,
     pub sum: f64,
     pub median: f64,
+    pub p90: f64,
     pub max: f64,
 }
 
@@ -78,7 +84,7 @@ impl Spread {
     pub fn of(mut values: Vec<f64>) -> Self {
         values.sort_by(f64::total_cmp);
         let (nodes, at) = (values.len(), |index| values.get(index).copied().unwrap_or(0.0));
-        let (median, max) = (at(nodes / 2), at(nodes.saturating_sub(1)));
-        Self { nodes, sum: values.iter().sum(), median, max }
+        let (median, p90, max) = (at(nodes / 2), at(nodes * 9 / 10), at(nodes.saturating_sub(1)));
+        Self { nodes, sum: values.iter().sum(), median, p90, max }
     }
 }

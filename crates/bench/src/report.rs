@@ -8,15 +8,20 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Args;
+use crate::cpu::Spent;
 use crate::driver::{Sample, Timings};
 use crate::farm::{Farm, lock};
 use crate::flaw::Tally;
+use crate::phases::{Phases, Table};
 use crate::probe::{Readings, Spread};
+use crate::stalls::Stalls;
 use crate::waits::{Figures, Outcome, Waits};
 
 /// The summary's chart has at most this many rows.
 const CHART_ROWS: usize = 30;
 const CHART_WIDTH: f64 = 40.0;
+/// The report names this many machines.
+const SLOWEST_MACHINES: usize = 5;
 
 /// What one machine saw, in a form that adds up.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,21 +32,28 @@ pub struct Results {
     after_fault: Waits,
     /// By the second in which the tasks were due.
     timeline: Vec<Waits>,
+    phases: Phases,
     background: Waits,
     wrong: Tally,
     errors: Tally,
     notes: BTreeMap<String, u64>,
     readings: Readings,
+    stalls: Stalls,
+    cpu: [Spent; 2],
 }
 
 impl Results {
     pub fn new(args: &Args, farm: &Farm, timings: Timings, notes: BTreeMap<&str, u64>) -> Self {
-        let Timings { samples, background, readings, from, until } = timings;
+        let Timings { samples, background, probed: (readings, stalls), cpu, from, until } = timings;
         let seconds = (until - from).as_secs_f64();
         let mut timeline = vec![Waits::default(); (seconds.ceil() as usize).max(1)];
         let mut done: BTreeMap<_, _> = farm.local_survivors().map(|mount| (mount, 0)).collect();
         let mut after_fault = Waits::default();
-        for Sample { mount, due, end, outcome } in samples {
+        let mut phases = Phases::default();
+        for Sample { mount, due, end, outcome, laps } in samples {
+            if outcome == Outcome::Done {
+                phases.add(end - due, &laps);
+            }
             timeline[due.saturating_sub(from).as_secs() as usize].add(end - due, outcome);
             *done.entry(mount).or_default() += u64::from(outcome == Outcome::Done && end <= until);
             if end >= from + args.fault_at {
@@ -53,11 +65,14 @@ impl Results {
             done: done.into_values().collect(),
             after_fault,
             timeline,
+            phases,
             background,
             wrong: lock(&farm.wrong).clone(),
             errors: lock(&farm.errors).clone(),
             notes: notes.into_iter().map(|(note, count)| (note.into(), count)).collect(),
             readings,
+            stalls,
+            cpu,
         }
     }
 
@@ -68,6 +83,8 @@ impl Results {
         self.timeline.resize(self.timeline.len().max(other.timeline.len()), Waits::default());
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(ours, theirs)| ours.merge(theirs));
         self.background.merge(&other.background);
+        self.cpu.iter_mut().zip(other.cpu).for_each(|(ours, theirs)| ours.add(theirs));
+        self.stalls.merge(other.stalls);
         self.wrong.merge(other.wrong);
         self.errors.merge(other.errors);
         other.notes.into_iter().for_each(|(note, n)| *self.notes.entry(note).or_default() += n);
@@ -85,6 +102,15 @@ impl Results {
     }
 }
 
+/// One machine's own figures, which may show why it was slow.
+#[derive(Debug, Serialize)]
+struct Machine {
+    machine: usize,
+    #[serde(flatten)]
+    waits: Figures,
+    probe: Readings,
+}
+
 /// The result of one run. Victims count only towards `wrong`.
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -94,6 +120,8 @@ pub struct Report {
     threads: u16,
     victims: Vec<usize>,
     fsync: bool,
+    /// `None` if the tasks ran as the files' owner.
+    pub user: Option<u32>,
     arrival_rate: Option<f64>,
     seconds: f64,
     /// Tasks a second that ended within the measured time with no flaw.
@@ -104,6 +132,9 @@ pub struct Report {
     all: Figures,
     /// Each machine's own p99. A few slow machines can decide that of the whole run.
     p99_ms_by_machine: Spread,
+    slowest_machines: Vec<Machine>,
+    /// Of the tasks that had no flaw.
+    phases: Table,
     after_fault: Option<Figures>,
     /// The minute from each `--mark`.
     after_marks: Vec<(u64, Figures)>,
@@ -117,21 +148,45 @@ pub struct Report {
     errors_by_kind: Tally,
     notes: BTreeMap<String, u64>,
     probe: BTreeMap<String, Spread>,
+    longest_waits: Stalls,
+    /// Of the processes in `--pid-dir`.
+    pub cpu_ms_per_task: Option<f64>,
+    pub warmup_cpu_ms_per_task: Option<f64>,
     /// The tasks that were due in each second.
     timeline: Vec<Figures>,
 }
 
 impl Report {
     pub(crate) fn new(args: &Args, farm: &Farm, machines: Vec<Results>) -> Self {
-        let p99 = |own: &Results| own.figures_between(Duration::ZERO, Duration::MAX).p99_ms;
-        let p99_ms_by_machine = Spread::of(machines.iter().map(p99).collect());
+        let own = |(machine, own): (usize, &Results)| Machine {
+            machine,
+            waits: own.figures_between(Duration::ZERO, Duration::MAX),
+            probe: own.readings.clone(),
+        };
+        let mut slowest_machines: Vec<_> = machines.iter().enumerate().map(own).collect();
+        let p99_ms_by_machine =
+            Spread::of(slowest_machines.iter().map(|it| it.waits.p99_ms).collect());
+        slowest_machines.sort_by(|a, b| b.waits.p99_ms.total_cmp(&a.waits.p99_ms));
+        slowest_machines.truncate(if machines.len() > 1 { SLOWEST_MACHINES } else { 0 });
+        let phases = Table::of(&machines.iter().map(|own| &own.phases).collect::<Vec<_>>());
         let all = machines.into_iter().fold(Results::default(), Results::merge);
+        let mut longest_waits = all.stalls.clone();
+        if let Some(mount) =
+            farm.local_survivors().next().filter(|_| args.machine == 0 && args.probe.is_some())
+        {
+            longest_waits.find_paths(&farm.path(mount, ""));
+        }
         let done = all.done.iter().sum::<u64>() as f64;
         let slowest = all.done.iter().min().map_or(0, |fewest| fewest * all.done.len() as u64);
         let after_mark = |mark: &Duration| {
             (mark.as_secs(), all.figures_between(*mark, *mark + Duration::from_secs(60)))
         };
+        let [warmup_cpu_ms_per_task, cpu_ms_per_task] =
+            all.cpu.map(|it| it.ms_per_task().filter(|_| args.pid_dir.is_some()));
         Self {
+            user: args.user,
+            cpu_ms_per_task,
+            warmup_cpu_ms_per_task,
             workload: format!("{:?}", args.workload).to_lowercase(),
             machines: args.machines,
             mounts: farm.mounts(),
@@ -144,6 +199,8 @@ impl Report {
             slowest_share: slowest as f64 / done.max(1.0),
             all: all.figures_between(Duration::ZERO, Duration::MAX),
             p99_ms_by_machine,
+            slowest_machines,
+            phases,
             after_fault: args.fault.as_ref().map(|_| all.after_fault.figures()),
             after_marks: args.marks.iter().map(after_mark).collect(),
             background: all.background.figures(),
@@ -153,6 +210,7 @@ impl Report {
             errors_by_kind: all.errors,
             notes: all.notes,
             probe: all.readings.into_iter().map(|(name, it)| (name, Spread::of(it))).collect(),
+            longest_waits,
             timeline: all.timeline.iter().map(Waits::figures).collect(),
         }
     }
@@ -179,8 +237,11 @@ impl Report {
     fn waits(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "  a task's wait    {}", self.all)?;
         if self.machines > 1 {
-            let Spread { median, max, .. } = self.p99_ms_by_machine;
-            writeln!(f, "  a machine's p99  median {median:.1} ms, worst {max:.1} ms")?;
+            let Spread { median, p90, .. } = self.p99_ms_by_machine;
+            writeln!(f, "  a machine's p99  median {median:.1} ms, p90 {p90:.1} ms")?;
+        }
+        for Machine { machine, waits, .. } in &self.slowest_machines {
+            writeln!(f, "  {:<16} {waits}", format!("machine {machine}"))?;
         }
         if let Some(after) = &self.after_fault {
             writeln!(f, "  after the fault  {after}")?;
@@ -204,6 +265,12 @@ impl fmt::Display for Report {
             f,
             "{workload} on {mounts} mounts with {threads} threads each, {pace}, for {seconds:.0} s"
         )?;
+        match self.user {
+            Some(user) => {
+                writeln!(f, "  run by           user {user}, who owns none of the inputs")?
+            }
+            None => writeln!(f, "  run by           the files' owner")?,
+        }
         if !victims.is_empty() {
             writeln!(
                 f,
@@ -215,6 +282,11 @@ impl fmt::Display for Report {
             "  tasks a second   {rate:.1} (slowest mount: {slowest_share:.2} of the mean)"
         )?;
         self.waits(f)?;
+        if let Some(steady) = self.cpu_ms_per_task {
+            let warmup =
+                self.warmup_cpu_ms_per_task.map(|it| format!("; {it:.1} ms in the warm-up"));
+            writeln!(f, "  CPU for a task   {steady:.1} ms{}", warmup.unwrap_or_default())?;
+        }
         for (title, tally) in
             [("wrong answers", &self.wrong_by_kind), ("failed calls", &self.errors_by_kind)]
         {
@@ -226,12 +298,13 @@ impl fmt::Display for Report {
         for (note, count) in self.notes.iter().filter(|note| *note.1 > 0) {
             writeln!(f, "  {note:<16} {count}")?;
         }
-        for (name, Spread { nodes, sum, median, max }) in &self.probe {
+        for (name, Spread { nodes, sum, median, max, .. }) in &self.probe {
             writeln!(
                 f,
                 "  {name:<16} {sum:.1} on {nodes} nodes; median {median:.2}, most {max:.2}"
             )?;
         }
+        write!(f, "{}{}", self.phases, self.longest_waits)?;
         if self.after_fault.is_some() || !victims.is_empty() {
             self.chart(f)?;
         }

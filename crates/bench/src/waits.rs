@@ -33,16 +33,21 @@ pub struct Figures {
     failed: u64,
     unserved: u64,
     p50_ms: f64,
+    p90_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
 }
 
+/// In microseconds.
+pub fn bucket(wait: Duration) -> u64 {
+    let micros = wait.as_micros() as u64;
+    micros.next_multiple_of(1 << (u64::BITS - micros.leading_zeros()).saturating_sub(DIGITS))
+}
+
 impl Waits {
     pub fn add(&mut self, wait: Duration, outcome: Outcome) {
-        let micros = wait.as_micros() as u64;
-        let step = 1 << (u64::BITS - micros.leading_zeros()).saturating_sub(DIGITS);
-        *self.counts.entry(micros.next_multiple_of(step)).or_default() += 1;
-        self.longest = self.longest.max(micros);
+        *self.counts.entry(bucket(wait)).or_default() += 1;
+        self.longest = self.longest.max(wait.as_micros() as u64);
         self.failed += u64::from(outcome == Outcome::Failed);
         self.unserved += u64::from(outcome == Outcome::Unserved);
     }
@@ -54,30 +59,36 @@ impl Waits {
         self.unserved += other.unserved;
     }
 
+    fn tasks(&self) -> u64 {
+        self.counts.values().sum()
+    }
+
+    /// In milliseconds.
+    pub fn percentile(&self, percent: u64) -> f64 {
+        let (rank, mut seen) = ((self.tasks() * percent).div_ceil(100), 0);
+        let reached = self.counts.iter().find(|(_, count)| {
+            seen += *count;
+            seen >= rank
+        });
+        reached.map_or(0, |(wait, _)| self.longest.min(*wait)) as f64 / 1e3
+    }
+
     pub fn figures(&self) -> Figures {
-        let tasks: u64 = self.counts.values().sum();
-        let percentile = |percent: u64| {
-            let (rank, mut seen) = ((tasks * percent).div_ceil(100), 0);
-            let reached = self.counts.iter().find(|(_, count)| {
-                seen += *count;
-                seen >= rank
-            });
-            reached.map_or(0, |(wait, _)| self.longest.min(*wait)) as f64 / 1e3
-        };
         Figures {
-            tasks,
+            tasks: self.tasks(),
             failed: self.failed,
             unserved: self.unserved,
-            p50_ms: percentile(50),
-            p99_ms: percentile(99),
-            max_ms: percentile(100),
+            p50_ms: self.percentile(50),
+            p90_ms: self.percentile(90),
+            p99_ms: self.percentile(99),
+            max_ms: self.percentile(100),
         }
     }
 }
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { tasks, failed, unserved, p50_ms, p99_ms, max_ms } = self;
+        let Self { tasks, failed, unserved, p50_ms, p99_ms, max_ms, .. } = self;
         write!(f, "median {p50_ms:.1} ms, p99 {p99_ms:.1} ms, longest {max_ms:.1} ms")?;
         write!(f, " ({tasks} tasks, {failed} failed")?;
         if *unserved > 0 {

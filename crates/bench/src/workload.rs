@@ -11,12 +11,16 @@ mod hotdir;
 mod image;
 mod listing;
 mod mapped;
+mod passes;
+mod pipeline;
 mod publish;
 mod python;
+mod query;
 mod reads;
 mod render;
 mod storm;
 mod streams;
+mod stripes;
 mod tail;
 mod textures;
 mod tree;
@@ -30,6 +34,7 @@ use anyhow::{Context, ensure};
 use crate::Args;
 use crate::farm::{Farm, lock};
 use crate::flaw::Checked;
+use crate::phases::Stopwatch;
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug)]
 pub enum Kind {
@@ -45,6 +50,14 @@ pub enum Kind {
     Image,
     /// Write a line to an open log, and wait until another mount has read it.
     Tail,
+    /// Write three images in place and log each with fsync; then tail another mount's log, read its images and list them.
+    Passes,
+    /// Race to claim an item of work by renaming it, read it, queue its successor and delete it.
+    Pipeline,
+    /// Make the calls of one query of a read-only SQLite database: four locks, three stats and two reads.
+    Query,
+    /// Write 16 blocks of 8 KiB into this thread's part of one file that all keep open.
+    Stripes,
     /// Read a release through a symlink that is being swapped to newly renamed directories.
     Publish,
     /// List and stat 50,000 entries while more are being added.
@@ -115,6 +128,8 @@ pub struct Worker {
     /// How many tasks it has run.
     pub task: u64,
     pub rng: fastrand::Rng,
+    /// For a task that has phases.
+    pub stopwatch: Stopwatch,
 }
 
 impl Worker {
@@ -223,6 +238,10 @@ pub fn prepare(args: &Args, farm: &Farm) -> anyhow::Result<Arc<dyn Workload>> {
         Kind::Mapped => shared(mapped::Mapped::prepare(args, farm)),
         Kind::Image => shared(image::Image::prepare(farm)),
         Kind::Tail => shared(tail::Tail::prepare(farm)),
+        Kind::Passes => shared(passes::Passes::prepare(farm)),
+        Kind::Pipeline => shared(pipeline::Pipeline::prepare(farm)),
+        Kind::Query => shared(query::Query::prepare(farm)),
+        Kind::Stripes => shared(stripes::Stripes::prepare(farm)),
         Kind::Publish => shared(publish::Publish::prepare(farm)),
         Kind::Listing => shared(listing::Listing::prepare(args, farm)),
         Kind::Tree => shared(Ok(tree::Tree::new(args))),

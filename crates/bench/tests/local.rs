@@ -35,7 +35,7 @@ fn bench(dir: &Path, workload: &str, options: &[&str]) -> Report {
 #[test]
 fn every_workload_is_clean_and_leaves_nothing_behind() {
     let workloads = "shot python mapped image tail publish listing tree textures tiles read write \
-                     preads faults append locks commit bare tar cp";
+                     preads faults append locks commit bare tar cp passes pipeline query stripes";
     for workload in workloads.split_whitespace() {
         let dir = tempfile::tempdir().unwrap();
         let report = bench(dir.path(), workload, &[]);
@@ -131,4 +131,31 @@ fn the_report_has_what_other_machines_saw() {
     let options = ["--fault", &fault, "--fault-at=0", "--probe=echo a load_now 7"];
     let report = bench_together(dir.path(), "render", &options).to_string();
     assert!(report.contains("phantom file") && report.contains("7.0 on 1 nodes"), "{report}");
+}
+
+#[test]
+fn roots_tasks_run_as_a_user_who_owns_nothing_unless_that_user_is_shut_out() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
+    let dir = tempfile::tempdir().unwrap();
+    let nobody = (dir.path().metadata().unwrap().uid() == 0).then_some(65534);
+    for (mode, options, user) in
+        [(0o755, &[][..], nobody), (0o755, &["--user=0"], None), (0o700, &[], None)]
+    {
+        fs::set_permissions(dir.path(), fs::Permissions::from_mode(mode)).unwrap();
+        let report = bench(dir.path(), "render", options);
+        assert_eq!((report.user, report.errors), (user, 0), "{report}");
+    }
+}
+
+#[test]
+fn the_cpu_of_named_processes_is_reported_for_the_warm_up_and_the_measured_time() {
+    let [dir, pids] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    fs::write(pids.path().join("own.pid"), format!("{}\n", std::process::id())).unwrap();
+    let pid_dir = format!("--pid-dir={}", pids.path().display());
+    let report = bench(dir.path(), "shot", &[&pid_dir, "--warmup=2", "--seconds=2"]);
+    assert!(
+        report.cpu_ms_per_task > Some(0.0) && report.warmup_cpu_ms_per_task > Some(0.0),
+        "{report}"
+    );
 }

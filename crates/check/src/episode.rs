@@ -82,6 +82,10 @@ pub enum Fault {
     ClockJump,
     /// Every core kept busy by other programs. It has no victims.
     Saturate,
+    /// The daemon runs for only a few milliseconds at a time, which may not cost even that node an error.
+    Starve,
+    /// Killed, declared dead by an operator, and later restarted.
+    KnownDeath,
 }
 
 impl Fault {
@@ -89,7 +93,7 @@ impl Fault {
     pub fn ends_mounts(self) -> bool {
         use Fault::*;
         matches!(self, Kill | PowerCut | Wipe | RollBack | Corrupt | Crash | Stop)
-            || matches!(self, LoseWrites | FailSync | Maintain | CarryOn)
+            || matches!(self, LoseWrites | FailSync | Maintain | CarryOn | KnownDeath)
     }
 
     /// Whether the victims are out of action. If not, they are healthy and must keep their leases.
@@ -97,11 +101,11 @@ impl Fault {
         use Fault::*;
         match self {
             Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
-            LoseWrites | FailSync | Maintain | CarryOn => true,
+            LoseWrites | FailSync | Maintain | CarryOn | KnownDeath => true,
             Tangle | Crash | Cancel | Stop | Evict | DrainDead => true,
             Sever | SeverOneWay | Split | Flap | Blink | Drain | Grow => false,
             SlowDisk | HangDisk | FillDisk | BreakDisk => false,
-            ClockJump | Saturate | Restart | Reload => false,
+            ClockJump | Saturate | Starve | Restart | Reload => false,
         }
     }
 }

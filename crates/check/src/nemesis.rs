@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long)]
     pub leader: bool,
     /// How long the scenarios without a fixed plan go on, such as `calm` and `random`.
-    #[arg(long, default_value_t = 120)]
+    #[arg(long, default_value_t = 120, value_parser = baton_durations::whole_seconds)]
     pub seconds: u32,
     /// Render tasks a second, over all mounts.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]

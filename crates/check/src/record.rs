@@ -53,14 +53,14 @@ pub struct Args {
     #[arg(long, value_enum, default_value = "mix")]
     pub job: Job,
     /// Stop after this long.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 60, value_parser = baton_durations::whole_seconds)]
     pub seconds: u32,
     /// Create this local file once the job is under way, and stop early if it is removed.
     #[arg(long, value_name = "FILE")]
     pub while_exists: Option<PathBuf>,
     /// For separate machines: how far this one's clock may be from the true time, in milliseconds.
     /// Without it, all recorders must be on one machine.
-    #[arg(long, value_name = "MS")]
+    #[arg(long, value_name = "MS", value_parser = baton_durations::whole_milliseconds)]
     pub clock_error: Option<u32>,
     /// Which share of the files this hoard or raid takes, counting from 0.
     #[arg(long, default_value_t = 0)]

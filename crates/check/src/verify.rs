@@ -46,7 +46,7 @@ pub struct Args {
     pub episodes: Vec<Episode>,
     // This lets a history be judged at all if its faults were not timed; there is no gain to
     // measure. It is off because it hides every failed or late call, and so promise 5. Turn it on
-    // only where `--episode` cannot be given. See journal/black-box-checker.md.
+    // only where `--episode` cannot be given. See journal/decisions/testing/black-box-checker.md.
     /// Judge answers only, because the times of the faults are not known.
     #[arg(long)]
     pub no_availability: bool,

@@ -1,7 +1,7 @@
 //! A limit on the bytes in flight that follows the rate at which they get through.
 //!
 //! It is the product of that rate and a delay. So it grows while transfers take less than the delay,
-//! and shrinks once more bytes only lengthen a queue (journal/data-lanes.md).
+//! and shrinks once more bytes only lengthen a queue (journal/decisions/speed/data-lanes.md).
 
 use std::{cell::Cell, ops::RangeInclusive, time::Duration};
 

@@ -12,6 +12,8 @@ mod disk_cache;
 mod fetch;
 mod hedge;
 mod in_flight;
+mod keepers;
+mod links;
 mod loans;
 mod peers;
 mod place;
@@ -34,6 +36,7 @@ use crate::{
     cache::{Cache, Run},
     disk_cache::DiskCache,
     fetch::Fetcher,
+    links::Route,
     peers::Peers,
     prefetch::Prefetch,
     write::Writer,
@@ -91,11 +94,11 @@ impl Chunks {
         let parts = Rc::new(Parts {
             host: rpc.host().clone(),
             writer: Writer::new(rpc.clone(), atlas.clone(), peers.clone()),
-            fetcher: Fetcher::new(rpc.clone(), atlas, peers),
+            fetcher: Fetcher::new(rpc.clone(), atlas.clone(), peers),
             cache: Cache::new(config.memory_bytes),
             disk_cache: DiskCache::new(rpc.host().clone(), &config),
             prefetching: Gate::new(PREFETCH_MAX),
-            prefetch: Prefetch::new(&config),
+            prefetch: Prefetch::new(&config, atlas),
         });
         let keeper = parts.clone();
         rpc.host().spawn(async move {
@@ -224,6 +227,16 @@ impl Chunks {
         self.0.prefetch.suggest(chunk, nearness, self.0.host.now());
     }
 
+    /// A reader is opening the file that starts with this chunk. True if prefetch has spared it a first miss.
+    pub fn note_open(&self, chunk: ChunkRef) -> bool {
+        self.0.prefetch.opened(chunk)
+    }
+
+    /// Whether the kernel has been given the chunk's start.
+    pub fn has_given_start(&self, chunk: ChunkRef) -> bool {
+        self.0.prefetch.has_given_start(chunk)
+    }
+
     /// Fetches what programs are likely to read next. What `recipient` does not take is cached here.
     pub async fn keep_prefetching(&self, recipient: &dyn Recipient) {
         self.0.keep_prefetching(recipient).await;
@@ -260,15 +273,16 @@ impl Parts {
         if self.disk_cache.is_thorough() {
             self.disk_cache.await_room().await;
         }
-        self.keep(&run, self.fetch(run.blocks).await, ahead);
+        self.keep(&run, self.fetch(run.blocks, &Route::default()).await, ahead);
     }
 
-    async fn fetch(&self, blocks: Blocks) -> Result<Bytes, ReadError> {
+    async fn fetch(&self, blocks: Blocks, route: &Route) -> Result<Bytes, ReadError> {
         let asked = self.host.now();
-        let image = self.fetcher.fetch(blocks).await?;
+        let image = self.fetcher.fetch(blocks, route).await?;
         // A long piece's time says more about its length than about any queue.
         if !blocks.is_bulk() && !self.fetcher.is_local(blocks.chunk) {
-            self.prefetch.throttle.borrow_mut().measured(asked, self.host.now());
+            let was_warm = !route.was_cold.get() && !route.met_crowd.get();
+            self.prefetch.throttle.borrow_mut().measured(asked, self.host.now(), was_warm);
         }
         Ok(image)
     }

@@ -60,6 +60,7 @@ impl Peers {
             Some(since) if now - since > DOWN_AFTER => Health::Down,
             Some(_) => Health::Slow,
             None if now < peer.shunned_until => Health::Slow,
+            None if self.atlas.with(|map| map.is_slow(node)) => Health::Slow,
             None => Health::Well,
         }
     }

@@ -2,11 +2,12 @@
 //!
 //! A program that reads tiles all over a set of textures waits for a round trip at each new one, and
 //! no read-ahead can guess which is next. But it is likely to be in a chunk that has been missed
-//! before, or near one. Those are fetched best first, as fast as the throttle allows, while programs
-//! pause or wait for a distant store. A small file's go on into the kernel's page cache, where
+//! before, or near one. Those are fetched best first, as far as the credit and the throttle allow, while
+//! programs pause or wait for a distant store. A small file's go on into the kernel's page cache, where
 //! reading them costs no request. The rest stay in our own caches.
 
 mod candidates;
+mod credit;
 mod throttle;
 
 use std::{
@@ -28,9 +29,10 @@ use futures::future::join3;
 
 use self::{
     candidates::{CANDIDATES_MAX, Candidate, Candidates},
+    credit::{Credit, worth_of},
     throttle::Throttle,
 };
-use crate::{Config, Parts, block_set::BlockSet, cache::Run};
+use crate::{Config, Parts, atlas::Atlas, block_set::BlockSet, cache::Run, links::Route};
 
 /// Programs count as pausing once they have made no call for this long.
 const PAUSE: Duration = Duration::from_millis(10);
@@ -46,6 +48,10 @@ const BREAK: Duration = Duration::from_micros(100);
 /// How long the kernel gets to learn of one more level of a tree, and how often.
 const DELAY: Duration = Duration::from_millis(50);
 const DELAYS_MAX: u8 = 8;
+/// A piece that a crowd wants is kept for a little longer than a store sends others to its reader, in this share of
+/// the memory cache's size.
+const LENT_FOR: Duration = Duration::from_secs(3);
+const LENT_DIVISOR: u64 = 4;
 /// For how many chunks it is remembered what the kernel was given.
 const GIVEN_MAX: usize = 64 * 1024;
 
@@ -73,6 +79,10 @@ struct Given {
     blocks: BlockSet,
     /// A reader has missed some of them since. Memory is short, or the file is read past the page cache.
     was_lost: bool,
+    /// They were fetched before any reader had come for the chunk, and none has come since.
+    is_guess: bool,
+    /// What that guess has earned.
+    earned: usize,
 }
 
 /// A piece for the kernel. Readers find it in the memory cache meanwhile.
@@ -80,6 +90,8 @@ struct Staged {
     run: Rc<Run>,
     /// Otherwise it came for a reader, and the memory cache has it to keep.
     is_ours: bool,
+    /// A crowd wants it, so the store will send others here for it.
+    has_crowd: bool,
     _room: Permit,
 }
 
@@ -88,9 +100,12 @@ pub struct Prefetch {
     candidates: RefCell<Candidates>,
     delayed: RefCell<Vec<Candidate>>,
     pub throttle: RefCell<Throttle>,
+    credit: RefCell<Credit>,
+    atlas: Atlas,
     given: RefCell<Map<ChunkRef, Given>>,
     staged: RefCell<VecDeque<Staged>>,
     staging: Gate,
+    lending: Gate,
     /// How many loads are under way for readers.
     demand: Cell<usize>,
     pub used_at: Cell<Time>,
@@ -98,12 +113,15 @@ pub struct Prefetch {
 }
 
 impl Prefetch {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, atlas: Atlas) -> Self {
         let (candidates, delayed, given, staged, demand, used_at, changed) = Default::default();
         Self {
             is_on: config.memory_bytes > 0 && config.prefetch_bytes_per_second > 0,
             throttle: Throttle::new(config.prefetch_bytes_per_second).into(),
             staging: Gate::new(config.memory_bytes.div_ceil(STAGED_DIVISOR)),
+            lending: Gate::new(config.memory_bytes.div_ceil(LENT_DIVISOR)),
+            credit: RefCell::default(),
+            atlas,
             candidates,
             delayed,
             given,
@@ -129,10 +147,27 @@ impl Prefetch {
 
     /// A reader has asked for blocks that were not in memory.
     pub fn missed(&self, blocks: Blocks, now: Time) {
+        let were_lost = self.given(blocks.chunk).blocks.contains(blocks);
         if let Some(given) = self.given.borrow_mut().get_mut(&blocks.chunk) {
-            given.was_lost |= given.blocks.contains(blocks);
+            given.was_lost |= were_lost;
+            given.is_guess = false;
+            if were_lost {
+                self.credit.borrow_mut().spend(std::mem::take(&mut given.earned));
+            }
         }
+        self.credit.borrow_mut().missed(blocks.span().len(), were_lost, now);
         self.suggest(blocks.chunk, Nearness::Chunk, now);
+    }
+
+    /// A reader is opening the chunk's file, which is all that we see of a hit in the kernel's cache. True if it is the
+    /// first, and the chunk was guessed. Should the kernel turn out to have lost it, the earnings are taken back.
+    pub fn opened(&self, chunk: ChunkRef) -> bool {
+        let mut all = self.given.borrow_mut();
+        let Some(given) = all.get_mut(&chunk).filter(|it| it.is_guess) else { return false };
+        (given.is_guess, given.earned) = (false, worth_of(self.throttle.borrow().round_trip()));
+        self.credit.borrow_mut().earn(given.earned);
+        self.changed.notify();
+        true
     }
 
     /// A reader is getting these bytes, which leaves the whole blocks among them with the kernel.
@@ -140,28 +175,40 @@ impl Prefetch {
         let (all, first) = (Blocks::all(chunk), bytes.start.div_ceil(BLOCK as u32));
         let end = if bytes.end == chunk.len { all.end } else { bytes.end / BLOCK as u32 };
         if self.is_on && first < end {
-            self.note_given(Blocks { chunk, first, end });
+            self.note_given(Blocks { chunk, first, end }, false);
         }
     }
 
     pub fn suggest(&self, chunk: ChunkRef, nearness: Nearness, now: Time) {
         let (all, given) = (Blocks::all(chunk), self.given(chunk));
         if self.is_on && all.is_valid() && (given.was_lost || !given.blocks.contains(all)) {
+            if nearness == Nearness::Successor {
+                self.credit.borrow_mut().earn(all.span().len());
+            }
             self.candidates.borrow_mut().add(Candidate::new(chunk, nearness, now));
             self.changed.notify();
         }
+    }
+
+    pub fn has_given_start(&self, chunk: ChunkRef) -> bool {
+        self.given(chunk).blocks.contains(Blocks { chunk, first: 0, end: 1 })
     }
 
     fn given(&self, chunk: ChunkRef) -> Given {
         self.given.borrow().get(&chunk).copied().unwrap_or_default()
     }
 
-    fn note_given(&self, blocks: Blocks) {
+    fn note_given(&self, blocks: Blocks, is_unasked: bool) {
         let mut all = self.given.borrow_mut();
         if all.len() >= GIVEN_MAX {
             all.clear();
         }
-        all.entry(blocks.chunk).or_default().blocks.insert(blocks);
+        let new = Given { is_guess: is_unasked, ..Given::default() };
+        all.entry(blocks.chunk).or_insert(new).blocks.insert(blocks);
+    }
+
+    fn mounts(&self) -> usize {
+        self.atlas.with(|map| map.sessions.len())
     }
 
     /// When programs will have paused, unless they call again.
@@ -169,12 +216,19 @@ impl Prefetch {
         (self.demand.get() == 0).then(|| self.used_at.get() + PAUSE)
     }
 
+    /// When the next chunk may be begun. One that has been is finished, or it would keep a successor waiting.
+    fn next_chunk_at(&self) -> Option<Time> {
+        let is_paid_for =
+            self.credit.borrow().is_left(self.mounts()) || self.candidates.borrow().has_successor();
+        self.turn_at().filter(|_| is_paid_for)
+    }
+
     /// When the next piece may be asked for. Several readers at once can use the whole link themselves.
     fn turn_at(&self) -> Option<Time> {
         let throttle = self.throttle.borrow();
         let is_waiting = self.demand.get() == 1 && throttle.round_trip() >= DISTANT;
         let opens_at = throttle.opens_at()?;
-        if is_waiting { Some(opens_at) } else { Some(self.pause_at()?.max(opens_at)) }
+        Some(opens_at.max(if is_waiting { throttle.crowded_until } else { self.pause_at()? }))
     }
 }
 
@@ -192,7 +246,7 @@ impl Parts {
         let Prefetch { candidates, delayed, changed, .. } = &self.prefetch;
         loop {
             changed.until(|| !candidates.borrow().is_empty()).await;
-            self.await_time(Prefetch::turn_at).await;
+            self.await_time(Prefetch::next_chunk_at).await;
             let Some(best) = candidates.borrow_mut().take_best(self.host.now()) else { continue };
             let chunk = best.chunk;
             let shuns_kernel = self.prefetch.given(chunk).was_lost || self.disk_cache.is_thorough();
@@ -246,7 +300,12 @@ impl Parts {
             };
             if let Some(run) = self.cache.peek(chunk, first).filter(is_due) {
                 let _room = staging.enter(run.blocks.span().len() as u64).await;
-                staged.borrow_mut().push_back(Staged { run, is_ours: false, _room });
+                staged.borrow_mut().push_back(Staged {
+                    run,
+                    is_ours: false,
+                    has_crowd: false,
+                    _room,
+                });
                 changed.notify();
             }
         }
@@ -272,18 +331,22 @@ impl Parts {
             rest.start = (first..limit).find(|block| !lacks(*block)).unwrap_or(limit);
             let run = self.cache.begin(Blocks { chunk, first, end: rest.start });
             self.prefetch.throttle.borrow_mut().begin(run.blocks.span().len(), self.host.now());
+            self.prefetch.credit.borrow_mut().spend(run.blocks.span().len());
             self.host.spawn(self.clone().fetch_piece(run, destination, room));
         }
     }
 
     async fn fetch_piece(self: Rc<Self>, run: Rc<Run>, destination: Destination, room: Permit) {
+        let route = Route::default();
         let image = match self.disk_cache.read(run.blocks).await {
             Some(image) => Ok(image),
-            None => self.fetch(run.blocks).await,
+            None => self.fetch(run.blocks, &route).await,
         };
+        let has_crowd = route.met_crowd.get();
         if image.is_ok() && destination == Destination::Kernel {
             run.finish(image);
-            self.prefetch.staged.borrow_mut().push_back(Staged { run, is_ours: true, _room: room });
+            let staged = Staged { run, is_ours: true, has_crowd, _room: room };
+            self.prefetch.staged.borrow_mut().push_back(staged);
         } else {
             self.keep(&run, image, true);
         }
@@ -292,20 +355,21 @@ impl Parts {
     }
 
     /// Copying into the kernel is the dearest step, and takes the mount's thread. So it waits for a pause.
-    async fn hand_on_staged(&self, recipient: &dyn Recipient) {
+    async fn hand_on_staged(self: &Rc<Self>, recipient: &dyn Recipient) {
         let Prefetch { staged, changed, .. } = &self.prefetch;
         loop {
             changed.until(|| !staged.borrow().is_empty()).await;
             self.await_time(Prefetch::pause_at).await;
             let pieces = std::iter::from_fn(|| staged.borrow_mut().pop_front());
-            for Staged { run, is_ours, .. } in pieces.take(HANDED_IN_A_ROW) {
+            for Staged { run, is_ours, has_crowd, .. } in pieces.take(HANDED_IN_A_ROW) {
                 let image = run.ready().expect("only pieces that have come are staged");
                 let is_taken =
                     !self.disk_cache.is_thorough() && recipient.offer(run.blocks, &image);
                 if is_taken {
-                    self.prefetch.note_given(run.blocks);
+                    self.prefetch.note_given(run.blocks, is_ours);
                 }
                 match (is_ours, is_taken) {
+                    (true, true) if has_crowd => self.lend_for_a_while(run),
                     (true, true) => self.cache.forget(&run),
                     (true, false) => self.keep(&run, Ok(image), true),
                     (false, _) => {}
@@ -315,6 +379,19 @@ impl Parts {
                 self.host.sleep(BREAK).await;
             }
         }
+    }
+
+    /// The kernel has the piece. Without it here, each reader that a store sends to us would have to go back.
+    fn lend_for_a_while(self: &Rc<Self>, run: Rc<Run>) {
+        let Some(room) = self.prefetch.lending.try_enter(run.blocks.span().len() as u64) else {
+            return self.cache.forget(&run);
+        };
+        let parts = self.clone();
+        self.host.spawn(async move {
+            parts.host.sleep(LENT_FOR).await;
+            parts.cache.forget(&run);
+            drop(room);
+        });
     }
 
     async fn await_time(&self, time: fn(&Prefetch) -> Option<Time>) {

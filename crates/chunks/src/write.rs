@@ -360,9 +360,6 @@ impl Writer {
     }
 
     async fn trace(&self, node: NodeId, id: ChunkId) -> PutProgress {
-        if self.rpc.host().level().get() < TracePut::LEVEL {
-            return PutProgress::default();
-        }
         let progress = self.rpc.call(node, &TracePut { id }, HOLD).await.unwrap_or_default();
         if progress.is_working {
             self.peers.found_backlogged(node);

@@ -16,9 +16,8 @@ use baton_wire::{
     token::{Progress, YieldPages},
 };
 use futures::{StreamExt, channel::oneshot, stream};
-use serde::{Deserialize, Serialize};
 
-use crate::{Client, Result, files::File, recall::ANSWER_WITHIN};
+use crate::{Client, Result, files::File, handover::frozen, recall::ANSWER_WITHIN};
 
 /// How long reads may put off a yield. One that is cut short gets twice as long the next time.
 const READ_PATIENCE: Duration = Duration::from_millis(20);
@@ -33,10 +32,22 @@ const DISOWN_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A claim that has been granted.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Grant {
     pub(crate) session: SessionId,
     pub(crate) number: u64,
+}
+
+impl From<Grant> for frozen::Grant {
+    fn from(live: Grant) -> Self {
+        Self { session: live.session, number: live.number }
+    }
+}
+
+impl From<frozen::Grant> for Grant {
+    fn from(frozen: frozen::Grant) -> Self {
+        Self { session: frozen.session, number: frozen.number }
+    }
 }
 
 #[derive(Clone, Copy, Default)]

@@ -71,15 +71,20 @@ impl Client {
     ) -> Result<Attr> {
         let session = self.session().await?;
         let write = access.write && !access.sync;
+        let user = inode.caller.uid;
         let change = Change::Create { dir, name: name.clone(), inode, write, reserved };
         let answer = self.change_name(session, dir, name, change).await?;
         let (attr, token) = made(&answer)?;
         let file = self.file(attr.ino);
-        file.note_forfeits(Forfeits::default(), session.node);
+        file.user.set(Some(user));
+        self.note_forfeits(&file, Forfeits::default());
+        self.note_heeded(attr.ino);
         if let Some(token) = token {
             file.start_buffering(session, token, &attr, Dater::new(&self.0.host, &answer, &attr));
             self.hear_allowance(&file, &answer);
-            file.buffer.borrow_mut().iter_mut().for_each(|buffer| buffer.is_from_birth = true);
+            if let Some(buffer) = &mut *file.buffer.borrow_mut() {
+                (buffer.is_from_birth, buffer.is_unopposed) = (true, true);
+            }
             let channel = self.channel(session, dir.shard());
             let mut numbers = channel.reserved.borrow_mut();
             if numbers.len() == RESERVED_MAX {

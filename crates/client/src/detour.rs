@@ -1,11 +1,11 @@
-//! Reaching a shard's leader through another of its members, when the direct path fails.
+//! Reaching a shard's leader through another of its members, when the direct path fails or is in doubt.
 
 use std::{pin::pin, time::Duration};
 
 use baton_host::Time;
 use baton_rpc::CallError;
 use baton_wire::{
-    Call, NodeId, ShardId,
+    Call, Level, NodeId, ShardId,
     shard::{Answer, Ask, Detour, Header, Query, Refusal, Request, Submit},
 };
 
@@ -13,6 +13,10 @@ use crate::Client;
 
 /// How often the direct path is tried while a detour is in use.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// A leader answers a probe at once, so after this long a packet has been lost...
+const PROBE_WITHIN: Duration = Duration::from_millis(50);
+/// ...unless it has never answered within this time.
+const NEAR_WITHIN: Duration = Duration::from_millis(25);
 /// The longest that a call waits behind earlier ones.
 const QUEUED_MAX: Duration = Duration::from_secs(600);
 
@@ -21,6 +25,7 @@ const QUEUED_MAX: Duration = Duration::from_secs(600);
 pub(crate) struct Bypass {
     leader: NodeId,
     through: NodeId,
+    since: Time,
     probe_at: Time,
 }
 
@@ -29,7 +34,11 @@ pub(crate) struct Bypass {
 pub(crate) struct LastReply {
     sent: Time,
     arrived: Time,
+    /// The least time that any has taken.
+    quickest: Duration,
 }
+
+pub(crate) type Reply = Result<Result<Answer, Refusal>, CallError>;
 
 /// What can be sent either way.
 pub(crate) trait Routable:
@@ -47,22 +56,68 @@ impl Client {
         leader: NodeId,
         request: &impl Routable,
         timeout: Duration,
-    ) -> Result<Result<Answer, Refusal>, CallError> {
-        let bypass = self.0.bypasses.borrow().get(&shard).copied();
-        let Some(bypass) = bypass.filter(|bypass| bypass.leader == leader) else {
+    ) -> Reply {
+        let Some(bypass) = self.bypass(shard, leader) else {
             let reply = self.call_in_turn(leader, request, timeout).await;
             if reply.is_err() {
-                self.choose_bypass(shard, leader);
+                self.0
+                    .bypasses
+                    .borrow_mut()
+                    .extend(self.new_bypass(shard, leader).map(|it| (shard, it)));
             }
             return reply;
         };
-        let detour = Detour { leader, request: request.clone().into() };
+        let detour = Detour { leader, request: request.clone().into(), is_hedge: false };
         self.probe(bypass, *detour.request.header());
         let reply = self.call_in_turn(bypass.through, &detour, timeout).await;
-        if !matches!(reply, Ok(Ok(_) | Err(Refusal::Working | Refusal::Advancing))) {
+        if !is_leaders(&reply) {
             self.0.bypasses.borrow_mut().remove(&shard);
         }
         reply
+    }
+
+    fn bypass(&self, shard: ShardId, leader: NodeId) -> Option<Bypass> {
+        self.0.bypasses.borrow().get(&shard).copied().filter(|bypass| bypass.leader == leader)
+    }
+
+    /// Whether a request that was sent then has gone by a path that another has since found silent.
+    pub(crate) fn is_bypassed_since(&self, shard: ShardId, leader: NodeId, sent: Time) -> bool {
+        self.bypass(shard, leader).is_some_and(|bypass| bypass.since > sent)
+    }
+
+    /// Repeats a late request through another member, if it is the path that is silent and not the leader that is
+    /// holding it. A change is still applied once (I6). If that is answered first, later requests go the same way.
+    pub(crate) async fn hedge(
+        &self,
+        shard: ShardId,
+        leader: NodeId,
+        (request, sent): (&impl Routable, Time),
+    ) -> Option<Reply> {
+        let host = &self.0.host;
+        // On a long or full link a copy would only lengthen the queue.
+        let may_help = host.level().get() >= Level(9)
+            && leader != host.node()
+            && self
+                .0
+                .last_replies
+                .borrow()
+                .get(&leader)
+                .is_none_or(|it| it.quickest <= NEAR_WITHIN)
+            && host.backlogs().is_empty();
+        let detour =
+            may_help.then(|| Detour { leader, request: request.clone().into(), is_hedge: true })?;
+        let bypass = match self.bypass(shard, leader) {
+            Some(bypass) => (bypass.since > sent).then_some(bypass)?,
+            None => {
+                let probe = probe_with(*detour.request.header());
+                self.0.rpc.call(leader, &probe, PROBE_WITHIN).await.err()?;
+                self.new_bypass(shard, leader)?
+            }
+        };
+        let reply =
+            Some(self.0.rpc.call(bypass.through, &detour, QUEUED_MAX).await).filter(is_leaders)?;
+        self.0.bypasses.borrow_mut().insert(shard, bypass);
+        Some(reply)
     }
 
     /// Makes a call that does not time out while earlier ones are still being answered. On a slow link
@@ -79,8 +134,11 @@ impl Client {
         while host.now() < deadline {
             if let Ok(reply) = host.timeout(deadline - host.now(), &mut call).await {
                 if reply.is_ok() {
-                    let last = LastReply { sent, arrived: host.now() };
-                    self.0.last_replies.borrow_mut().insert(node, last);
+                    let arrived = host.now();
+                    let last = LastReply { sent, arrived, quickest: arrived - sent };
+                    let mut replies = self.0.last_replies.borrow_mut();
+                    let known = replies.entry(node).or_insert(last);
+                    *known = LastReply { quickest: known.quickest.min(last.quickest), ..last };
                 }
                 return reply;
             }
@@ -104,23 +162,30 @@ impl Client {
             .borrow_mut()
             .insert(shard, Bypass { probe_at: now + PROBE_EVERY, ..bypass });
         self.spawn(|client| async move {
-            let ask = Ask { header, confirm: false, query: Query::Return { tokens: Vec::new() } };
-            if client.0.rpc.call(bypass.leader, &ask, PROBE_EVERY).await.is_ok() {
+            if client.0.rpc.call(bypass.leader, &probe_with(header), PROBE_EVERY).await.is_ok() {
                 client.0.bypasses.borrow_mut().remove(&shard);
             }
         });
     }
 
-    fn choose_bypass(&self, shard: ShardId, leader: NodeId) {
+    fn new_bypass(&self, shard: ShardId, leader: NodeId) -> Option<Bypass> {
         let (map, host) = (self.0.map.get(), &self.0.host);
         let members = map.shards.get(&shard).into_iter().flat_map(|info| &info.seats.members);
         let is_fit = |node: &NodeId| {
-            ![leader, host.node()].contains(node) && map.nodes.get(node).is_some_and(|n| !n.silent)
+            ![leader, host.node()].contains(node)
+                && map.nodes.get(node).is_some_and(|n| !n.silent && !n.is_slow)
         };
         let fit: Vec<_> = members.map(|member| member.node).filter(is_fit).collect();
-        if let Some(&through) = fit.get(host.random_below(fit.len() as u64) as usize) {
-            let bypass = Bypass { leader, through, probe_at: Time::default() };
-            self.0.bypasses.borrow_mut().insert(shard, bypass);
-        }
+        let through = *fit.get(host.random_below(fit.len() as u64) as usize)?;
+        Some(Bypass { leader, through, since: host.now(), probe_at: Time::default() })
     }
+}
+
+fn probe_with(header: Header) -> Ask {
+    Ask { header, confirm: false, query: Query::Return { tokens: Vec::new() } }
+}
+
+/// Whether a detour has reached a leader that is serving.
+fn is_leaders(reply: &Reply) -> bool {
+    matches!(reply, Ok(Ok(_) | Err(Refusal::Working | Refusal::Advancing)))
 }

@@ -46,6 +46,10 @@ pub(crate) struct LockCall {
 }
 
 impl LockCalls {
+    pub(crate) fn count(&self) -> usize {
+        self.0.values().map(|calls| calls.count).sum()
+    }
+
     pub(crate) fn has_final(&self) -> bool {
         self.0.values().any(Calls::bar_others)
     }

@@ -8,12 +8,7 @@ use baton_wire::{
     token::WriteToken,
 };
 
-use crate::{
-    Client, Result,
-    dating::Dater,
-    files::File,
-    request::{attr_of, unexpected},
-};
+use crate::{Client, Result, files::File, request::unexpected};
 
 /// While it lives the write token does not go back, though it may be seized. So its owner must not
 /// wait for another node's mount.
@@ -101,9 +96,7 @@ impl Client {
             let Ok(Detail::Acquired(Some(token))) = answer.outcome else {
                 return Err(unexpected(&answer));
             };
-            let attr = attr_of(&answer, file.ino)?;
-            file.start_buffering(session, token, &attr, Dater::new(&self.0.host, &answer, &attr));
-            self.hear_allowance(file, &answer);
+            self.accept_token(file, (session, token), &answer)?;
         }
         let mut slot = file.buffer.borrow_mut();
         let buffer = slot.as_mut().expect("nothing was awaited since it was seen or made");

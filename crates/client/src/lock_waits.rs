@@ -11,14 +11,13 @@ use std::{
 
 use baton_host::{Either, Map, race};
 use baton_wire::{
-    Errno, Ino, SessionId, Since,
+    Errno, Ino, SessionId,
     fs::{Lock, LockShape},
     shard::{Change, Detail, Query},
 };
 use futures::channel::oneshot;
-use serde::{Deserialize, Serialize};
 
-use crate::{Client, Handle, Result, handoff::LockCall};
+use crate::{Client, Handle, Result, handoff::LockCall, handover::frozen};
 
 /// How many of this mount's waiters for one lock ask at once.
 const ASKERS_MAX: usize = 4;
@@ -26,14 +25,37 @@ const ASKERS_MAX: usize = 4;
 const PLACE_KEPT_FOR: Duration = Duration::from_secs(5);
 
 /// A lock that is in its shard's queue.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Waiter {
     pub(crate) handle: Handle,
     pub(crate) lock: Lock,
     pub(crate) session: SessionId,
     pub(crate) ticket: u64,
-    #[serde(with = "Since::<8>")]
     pub(crate) place: Option<u64>,
+}
+
+impl From<Waiter> for frozen::Waiter {
+    fn from(live: Waiter) -> Self {
+        Self {
+            handle: live.handle,
+            lock: live.lock,
+            session: live.session,
+            ticket: live.ticket,
+            place: live.place,
+        }
+    }
+}
+
+impl From<frozen::Waiter> for Waiter {
+    fn from(frozen: frozen::Waiter) -> Self {
+        Self {
+            handle: frozen.handle,
+            lock: frozen.lock,
+            session: frozen.session,
+            ticket: frozen.ticket,
+            place: frozen.place,
+        }
+    }
 }
 
 /// Each waiter's place and ticket, and what tells it that it has come near the front.

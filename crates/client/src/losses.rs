@@ -26,6 +26,7 @@ impl Losses {
     /// The handles that are open for writing fail from now on, unless they have been spared.
     pub(crate) fn note(&mut self, file: &File, cause: Errno) {
         file.losses.set((file.losses() + 1, cause));
+        file.review_later();
         self.untold.insert(file.ino, cause);
         self.total = Some((self.total.map_or(0, |(losses, _)| losses) + 1, cause));
         self.owed_to_syncfs = Some(cause);
@@ -34,6 +35,9 @@ impl Losses {
     /// Only for `fsync`.
     pub(crate) fn report(&mut self, open: &Open) -> Result<()> {
         let (unseen, untold) = (open.unseen_loss(), self.untold.remove(&open.file.ino));
+        if unseen.or(untold).is_some() {
+            open.file.review_later();
+        }
         open.check()?;
         open.losses_before.set(open.file.losses());
         let Some(cause) = untold.or(unseen) else { return Ok(()) };
@@ -96,6 +100,7 @@ impl Client {
     /// The same if `syncfs` has reported that already.
     pub fn owe_to_fsync(&self, ino: Ino, cause: Errno) {
         self.0.files.borrow_mut().losses.untold.insert(ino, cause);
+        self.review_later(ino);
     }
 
     /// How often any file has lost writes, and why one last did.
@@ -112,6 +117,10 @@ impl Client {
         self.file_if_open(ino).is_some_and(|file| file.has_unsaved_writes())
     }
 
+    pub fn has_untold_losses(&self) -> bool {
+        !self.0.files.borrow().losses.untold.is_empty()
+    }
+
     /// The files that have lost writes without any `fsync` having said so.
     pub fn untold_losses(&self) -> Vec<Ino> {
         self.0.files.borrow().losses.untold.keys().copied().collect()
@@ -119,7 +128,9 @@ impl Client {
 
     /// The file has been emptied or has gone, so it lacks nothing that it would otherwise have.
     pub(crate) fn forgive_losses(&self, ino: Ino) {
-        self.0.files.borrow_mut().losses.untold.remove(&ino);
+        if self.0.files.borrow_mut().losses.untold.remove(&ino).is_some() {
+            self.review_later(ino);
+        }
     }
 
     /// Most files are never synced, so their losses would otherwise pile up.
@@ -127,8 +138,10 @@ impl Client {
         loop {
             self.0.host.sleep(KEEP_ALIVE_EVERY).await;
             for ino in self.untold_losses() {
-                if self.stat(ino).await.is_err_and(|error| error == Errno::STALE)
-                    && self.file_if_open(ino).is_none()
+                let is_closed = || self.file_if_open(ino).is_none();
+                if is_closed()
+                    && self.stat(ino).await.is_err_and(|error| error == Errno::STALE)
+                    && is_closed()
                 {
                     self.forgive_losses(ino);
                 }

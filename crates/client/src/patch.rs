@@ -147,7 +147,15 @@ impl Client {
         open.check()?;
         let claim = file.last_grant().map(|grant| grant.number);
         let write = |extents| Ok(self.unbuffered_write(ino, extents, Strip::Nothing, claim));
-        self.store_and_commit(session, file, (runs, Place::Any), write).await.map(drop)
+        let commit = |place| self.store_and_commit(session, file, (runs, place), write);
+        let bytes = runs.iter().map(|it| it.data.size()).sum();
+        match commit(Place::Any).await {
+            // In a chunk, since a shard that has no room for the bytes still takes a reference to them.
+            Err(Errno::NOSPC) if bytes > 0 && self.draw_for_stores(bytes) => {
+                commit(Place::PromisedChunk).await.map(drop)
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     /// False if it must be tried again.

@@ -82,7 +82,9 @@ impl Client {
         if is_last || !matches!(placed, Ok(Some(_))) {
             self.end_call(file.ino);
         }
-        if matches!(placed, Ok(Some(_))) && open.must_write_through(None) {
+        if matches!(placed, Ok(Some(_)))
+            && (open.must_write_through(None) || !self.may_leave_buffered(file).await)
+        {
             self.drain(file).await?;
             open.check()?;
         }

@@ -27,6 +27,28 @@ const SMALL_FILE: u64 = 128 << 10;
 /// How many of a directory's small files are read whole before the others are fetched.
 const SIBLINGS_AFTER: u32 = 2;
 const SIBLINGS_MAX: usize = 128;
+/// How many of a directory's larger files are begun in a row, with no other read between, before the others' starts are fetched.
+const HEADERS_AFTER: u32 = 3;
+
+/// The latest run of such files.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Headers {
+    dir: Option<Ino>,
+    file: Ino,
+    count: u32,
+}
+
+impl Headers {
+    /// Notes a read. True if it is time to fetch.
+    fn after(&mut self, dir: Option<Ino>, file: Ino, from: u64) -> bool {
+        if file == self.file {
+            return false;
+        }
+        let earlier = if dir == self.dir { self.count } else { 0 };
+        *self = Self { dir, file, count: if from == 0 { earlier.saturating_add(1) } else { 0 } };
+        self.count == HEADERS_AFTER
+    }
+}
 
 /// Tells a stream from random reads on one handle.
 #[derive(Clone, Copy, Default)]
@@ -90,6 +112,7 @@ impl Client {
         if from == 0 && to >= size && size <= SMALL_FILE {
             return self.read_siblings(open.file.ino);
         }
+        self.read_headers(open.file.ino, from, to);
         let mut state = open.read_ahead.get();
         let wanted = state
             .after(from, to, &self.0.streams, self.0.host.now())
@@ -128,6 +151,26 @@ impl Client {
             let layouts = siblings.into_iter().filter_map(|ino| client.cached(ino, small));
             for layout in layouts.take(SIBLINGS_MAX) {
                 layout.extents.iter().for_each(|extent| _ = client.prefetch(extent));
+            }
+        });
+    }
+
+    /// So does one that goes through a sequence of frames, if only for their headers. Tiles are never read so.
+    fn read_headers(&self, ino: Ino, from: u64, to: u64) {
+        let dir = self.cached(ino, |file| file.listed_in);
+        let is_due = self.0.headers.borrow_mut().after(dir, ino, from);
+        let Some(dir) = dir.filter(|_| is_due) else { return };
+        self.spawn(|client| async move {
+            let start = |file: &Inode| {
+                let first = file.layouts.first()?.extents.first()?;
+                first.clip(0, to.min(SMALL_FILE)).filter(|_| !file.is_read.get())
+            };
+            let siblings = client.cached_entries(dir, SIBLINGS_MAX).unwrap_or_default();
+            let starts = siblings.iter().filter_map(|(_, entry)| client.cached(entry.ino, start));
+            for extent in starts {
+                if !matches!(extent.data, Data::Chunk { chunk, .. } if client.0.chunks.has_given_start(chunk)) {
+                    client.prefetch(&extent);
+                }
             }
         });
     }

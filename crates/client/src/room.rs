@@ -1,12 +1,12 @@
 //! Whether a write is sure of room, so that it may be buffered. [`baton_wire::room`] has the rule.
 
-use std::{cell::Cell, time::Duration};
+use std::time::Duration;
 
 use baton_host::Time;
 use baton_wire::{
     Ino,
     fs::{INLINE_MAX, Name},
-    map::ClusterMap,
+    map::{ClusterMap, NodeInfo},
     room::{self, Allowance},
     shard::Answer,
 };
@@ -15,6 +15,10 @@ use crate::{Client, Result, files::File, request::view_of};
 
 /// Others use up a quota too. After this long a write goes through, and its answer brings a new allowance.
 const BELIEVE_FOR: Duration = Duration::from_secs(1);
+/// One of these is kept for stores into mappings.
+const PARTS_OF_OVERDRAFT: u64 = 4;
+/// The least that a chunk takes on a disk.
+const FOOTPRINT_MIN: u64 = 8 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -36,42 +40,65 @@ pub(crate) struct Heard {
 /// What a version of the map says of the room for buffers, in bytes of one copy.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Survey {
-    map_version: u64,
+    map_version: Option<u64>,
     overdraft: u64,
+    /// The part that is for stores into mappings. Full stores count, since they alone are drawn on.
+    page_overdraft: u64,
+    /// What this mount has taken of that, since a map last showed room.
+    overdrawn: u64,
+    /// At least one.
     mounts: u64,
 }
 
 impl Survey {
-    fn of(map: &ClusterMap) -> Self {
-        let stores = map.nodes.values().filter(|it| it.has_room_for_chunks());
-        let overdrafts = Vec::from_iter(stores.map(|it| room::overdraft(it.capacity)));
+    fn of(map: &ClusterMap, overdrawn: u64) -> Self {
+        let overdraft_of = |counts: fn(&NodeInfo) -> bool| {
+            let stores = map.nodes.values().filter(|it| counts(it));
+            room::storable(stores.map(|it| room::overdraft(it.capacity)).collect())
+        };
+        let overdraft = overdraft_of(NodeInfo::has_room_for_chunks);
         let mounts = map.sessions.values().filter(|it| it.incarnation > it.expired_through);
         Self {
-            map_version: map.version,
-            overdraft: room::storable(overdrafts),
-            mounts: mounts.count() as u64,
+            map_version: Some(map.version),
+            overdraft: overdraft - overdraft / PARTS_OF_OVERDRAFT,
+            page_overdraft: overdraft_of(NodeInfo::takes_chunks) / PARTS_OF_OVERDRAFT,
+            overdrawn: if overdraft == 0 { overdrawn } else { 0 },
+            mounts: mounts.count().max(1) as u64,
         }
-    }
-
-    fn current(kept: &Cell<Self>, map: &ClusterMap) -> Self {
-        if kept.get().map_version != map.version {
-            kept.set(Self::of(map));
-        }
-        kept.get()
     }
 }
 
 impl Client {
+    fn survey_of_room(&self) -> Survey {
+        let (kept, map) = (&self.0.survey, self.0.map.get());
+        if kept.get().map_version != Some(map.version) {
+            kept.set(Survey::of(&map, kept.get().overdrawn));
+        }
+        kept.get()
+    }
+
     /// How much this mount may buffer in all. Nothing if the stores are full.
     pub(crate) fn share_of_stores(&self) -> u64 {
-        let Survey { overdraft, mounts, .. } = Survey::current(&self.0.survey, &self.0.map.get());
+        let Survey { overdraft, mounts, .. } = self.survey_of_room();
         if overdraft == 0 || self.0.chunks.has_run_out() {
             return 0;
         }
-        if self.0.host.level().get() < room::LEVEL {
-            return u64::MAX;
+        overdraft.saturating_add(self.0.session.borrow().spare) / mounts
+    }
+
+    /// Whether this many bytes of stores into a mapping may use the overdraft. Nothing can refuse a store, so
+    /// without a bound they would take the room that other mounts' buffers are sure of.
+    pub(crate) fn draw_for_stores(&self, bytes: u64) -> bool {
+        if self.share_of_stores() > 0 {
+            return true;
         }
-        overdraft.saturating_add(self.0.session.borrow().spare) / mounts.max(1)
+        let survey = self.survey_of_room();
+        let overdrawn = survey.overdrawn + bytes.max(FOOTPRINT_MIN);
+        let fits = overdrawn <= survey.page_overdraft / survey.mounts;
+        if fits {
+            self.0.survey.set(Survey { overdrawn, ..survey });
+        }
+        fits
     }
 
     pub(crate) fn is_within_allowance(&self, file: &File, len: usize, source: Source) -> bool {

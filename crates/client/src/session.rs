@@ -1,22 +1,45 @@
 //! Joining, renewing, acting on notices, and being fenced.
 
-use std::{collections::BTreeSet, future::poll_fn, pin::Pin, time::Duration};
+mod carriers;
+
+use std::{
+    collections::BTreeSet,
+    future::poll_fn,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use baton_host::{Time, race};
 use baton_wire::{
-    Call, Cast, Errno, Level, Role, SessionId, ShardId,
+    Call, Cast, Errno, Level, Role, SessionId, ShardId, Unserved,
     council::{
         DeclareEndpoint, DeclareLevel, Forfeit, Join, Joined, Leave, Nudge, Renew, RenewWithWindow,
-        Renewal, Usage,
+        Renewal, ReportCrash, Usage,
     },
     map::Standing,
-    recovery::{GetRemovals, HasStayedMounted},
-    timing::{LEASE, RENEW_EVERY, WINDOW},
+    recovery::GetRemovals,
+    timing::{DRIFT_MARGIN, LEASE, RENEW_EVERY, WINDOW},
     token::Token,
+    transient::QUIET_LEVEL,
 };
 use futures::future::join;
 
 use crate::{Client, Result, patience::Patience, watch::Unknown};
+
+/// Tells the node's other threads whether the council refuses its mount. They cannot ask, since it then drops
+/// their calls.
+#[derive(Clone, Default)]
+pub struct Exclusion(Arc<AtomicBool>);
+
+impl Exclusion {
+    pub fn is_shut_out(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Session {
@@ -35,10 +58,13 @@ pub(crate) struct Session {
     heard_until: Time,
     /// Some call is waiting for the next.
     is_renewal_awaited: bool,
+    carrier: carriers::Carrier,
     /// How often tokens have been voided.
     voids: u64,
     /// The revocations that have been acted on.
     revocations: u64,
+    /// The purge for a slow mount's latest revocation, and when other nodes stop waiting for that.
+    revocation_purge: Option<(u64, Time)>,
     /// The map version up to which notices have been acted on in memory.
     noticed: u64,
     /// The map version up to which they have been acted on in the kernel too.
@@ -48,6 +74,10 @@ pub(crate) struct Session {
     next_purge: u64,
     /// The highest map version that a nudge has announced.
     nudged: u64,
+    /// Someone may be waiting for notices up to this version. Later ones are acknowledged with the next renewal.
+    urgent: u64,
+    /// That of the map at `noticed`.
+    placement_version: u64,
     /// The highest expiry number that anyone has told us (I3).
     pub(crate) expiry: u64,
     /// How long the council has been tried in vain.
@@ -84,6 +114,11 @@ impl Client {
         self.0.session.borrow().id
     }
 
+    /// The session, if the council would take a supervisor's word that it has crashed.
+    pub fn reportable_session(&self) -> Option<SessionId> {
+        self.session_id().filter(|_| self.0.host.level().get() >= ReportCrash::LEVEL)
+    }
+
     pub(crate) fn inherit_session(&self, id: SessionId) {
         let mut session = self.0.session.borrow_mut();
         (session.id, session.is_inherited) = (Some(id), true);
@@ -114,8 +149,10 @@ impl Client {
     pub async fn leave(&self, is_purged: bool) {
         let Some(session) = self.session_id() else { return };
         self.0.session.borrow_mut().stage = Stage::Left;
+        let holds_nothing =
+            self.0.host.level().get() >= QUIET_LEVEL && self.0.files.borrow().all().is_empty();
         self.forsake_session();
-        self.0.map.council().call(&Leave { session, is_purged }).await;
+        self.0.map.council().call(&Leave { session, is_purged, holds_nothing }).await;
     }
 
     pub(crate) fn session_is(&self, id: SessionId) -> bool {
@@ -150,6 +187,11 @@ impl Client {
         self.0.session.borrow().is_removed && self.0.host.node().is_transient()
     }
 
+    fn set_removed(&self, is_removed: bool) {
+        self.0.session.borrow_mut().is_removed = is_removed;
+        self.0.config.exclusion.0.store(is_removed, Relaxed);
+    }
+
     fn check_membership(&self) -> Result<()> {
         if self.0.session.borrow().is_removed {
             tracing::warn!("EIO: this node no longer belongs to the cluster");
@@ -178,21 +220,14 @@ impl Client {
         let client = self.clone();
         self.0.rpc.listen(move |from, Nudge { version }| {
             client.0.map.council().suggest(from.node);
-            client.0.session.borrow_mut().nudged = version;
+            let mut session = client.0.session.borrow_mut();
+            (session.nudged, session.urgent) = (version, session.urgent.max(version));
             client.0.renew_now.notify();
         });
         self.0.rpc.restrict(Nudge::METHOD, &[Role::Council]);
         let client = self.clone();
         self.0.rpc.listen(move |_, Forfeit { session }| client.fenced(session));
         self.0.rpc.restrict(Forfeit::METHOD, &[Role::Council]);
-        let client = self.clone();
-        self.0.rpc.serve(move |_, HasStayedMounted| {
-            let session = client.0.session.borrow();
-            std::future::ready(
-                (session.renewed.is_some() || session.is_inherited) && !session.is_removed,
-            )
-        });
-        self.0.rpc.restrict(HasStayedMounted::METHOD, &[Role::Admin]);
         let map = self.0.map.clone();
         self.0.rpc.serve(move |_, GetRemovals| {
             let map = map.get();
@@ -216,29 +251,41 @@ impl Client {
     }
 
     async fn join(&self, mut after: u32) -> SessionId {
-        let (nonce, endpoint) = (self.0.host.random(), &self.0.config.endpoint);
+        let (mut nonce, endpoint) = (self.0.host.random(), &self.0.config.endpoint);
+        let mut has_waited = false;
         loop {
             let join =
                 Join { after, nonce, endpoint: endpoint.clone(), level: Level::of_release() };
             match self.timing_silence(self.0.map.council().attempt(&join)).await {
+                // The answer's frame has told the level. The same request starts no second session.
+                Some(Joined::Session(_)) if self.0.host.level().get() < Level::SERVED => {
+                    if !std::mem::replace(&mut has_waited, true) {
+                        let cause = Unserved(self.0.host.level().get());
+                        tracing::warn!("this node is waiting to mount: {cause}");
+                    }
+                    self.0.host.sleep(RENEW_EVERY).await;
+                }
+                // That one was never renewed.
+                Some(Joined::Session(id)) if has_waited => {
+                    (after, nonce, has_waited) = (id.incarnation, self.0.host.random(), false);
+                }
                 Some(Joined::Session(id)) => {
-                    self.0.session.borrow_mut().is_removed = false;
+                    self.set_removed(false);
                     return id;
                 }
                 Some(Joined::Behind(latest)) => after = latest,
                 Some(Joined::Removed) => {
                     let remedy = match self.0.host.node().is_transient() {
                         true => {
-                            ". It was transient, and has been forgotten: stop it, and run `baton join` again"
+                            ". Otherwise it has been forgotten: stop it, and run `baton join` again"
                         }
-                        false => {
-                            ". If `baton status` still lists it after a recovery, `baton drain NODE --cancel` lets it in"
-                        }
+                        false => "",
                     };
                     tracing::error!(
-                        "this node was removed from the cluster and cannot mount it{remedy}"
+                        "this node was removed from the cluster and cannot mount it. If `baton status` \
+                         still lists it after a recovery, `baton readmit` lets it in{remedy}"
                     );
-                    self.0.session.borrow_mut().is_removed = true;
+                    self.set_removed(true);
                     self.0.session_changed.notify();
                     self.0.host.sleep(LEASE).await;
                 }
@@ -296,11 +343,12 @@ impl Client {
     async fn renew(&self, id: SessionId) {
         let sent = self.0.host.now();
         let acknowledged = self.0.session.borrow().acknowledged;
-        let renew = Renew { session: id, have: self.0.map.get().version, acknowledged };
+        let (have, lag) = (self.0.map.get().version, self.lag());
+        let renew = Renew { session: id, have, acknowledged, lag };
         let (council, asks) = (self.0.map.council(), self.must_ask_for_window(id));
         let renewal = match asks {
             true => self.timing_silence(council.attempt(&RenewWithWindow(renew))).await,
-            false => self.timing_silence(council.attempt(&renew)).await,
+            false => self.timing_silence(self.send_renewal(&renew)).await,
         };
         let Some(renewal) = renewal else { return };
         if self.session_is(id) {
@@ -313,11 +361,12 @@ impl Client {
             let session = self.0.session.borrow();
             let behind = session.nudged > session.noticed;
             behind
-                || session.acknowledged > acknowledged
+                || session.acknowledged.min(session.urgent) > acknowledged
                 || session.id != Some(id)
                 || !asks && self.must_ask_for_window(id)
         };
-        race(self.0.renew_now.until(has_news), self.0.host.sleep_until(sent + RENEW_EVERY)).await;
+        race(self.0.renew_now.until(has_news), self.0.host.sleep_until(self.renewal_due(sent)))
+            .await;
         self.0.session.borrow_mut().nudged = 0;
     }
 
@@ -333,7 +382,7 @@ impl Client {
 
     fn declare_endpoint(&self) {
         let (endpoint, map) = (&self.0.config.endpoint, self.0.map.get());
-        let known = map.nodes.get(&self.0.host.node()).filter(|_| map.level >= Level(8));
+        let known = map.nodes.get(&self.0.host.node());
         if known.is_some_and(|info| !info.stores && info.endpoint != *endpoint) {
             let declare = DeclareEndpoint(endpoint.clone());
             self.spawn(|client| async move {
@@ -345,7 +394,7 @@ impl Client {
     /// After a failure the lease comes first, since an older council does not know that call.
     fn must_ask_for_window(&self, id: SessionId) -> bool {
         let (session, map) = (self.0.session.borrow(), self.0.map.get());
-        map.nodes.get(&id.node).is_some_and(|info| info.standing == Standing::Maintenance)
+        map.nodes.get(&id.node).is_some_and(|info| !info.may_cache())
             && session.unanswered.is_zero()
             && (session.is_renewal_awaited || self.0.kernel.has_open_files())
     }
@@ -374,19 +423,25 @@ impl Client {
         // Notices come first: the new window must not cover a token that they void.
         self.act_on_notices(id);
         let mut session = self.0.session.borrow_mut();
-        let opens_window = renewal.opens_window && session.stage == Stage::Caching;
+        // Others go on when the present window ends, however many follow. If a slow daemon has not dropped its pages by
+        // then, the supervisor must, and that acts only on a window that has no successor.
+        let must_lapse = session.revocation_purge.is_some_and(|(purge, until)| {
+            session.purges.contains(&purge) && self.0.host.now() < until
+        });
+        let is_heard = renewal.opens_window && !must_lapse;
+        let opens_window = is_heard && session.stage == Stage::Caching;
         let window_end = if opens_window { sent + WINDOW } else { sent };
         session.is_inherited = false;
         session.window_end = window_end;
         session.renewed = Some(sent);
-        if renewal.opens_window {
+        if is_heard {
             (session.heard_until, session.is_renewal_awaited) = (sent + WINDOW, false);
         }
         (session.usage, session.spare) = (renewal.usage, renewal.spare);
         drop(session);
         self.0.map.heard_at(sent);
         self.0.kernel.window_moved(window_end);
-        if renewal.opens_window {
+        if is_heard {
             self.0.kernel.heard(sent + WINDOW);
         }
         self.0.kernel.renewed(sent + WINDOW);
@@ -404,6 +459,14 @@ impl Client {
         let revoked = std::mem::replace(&mut session.revocations, revocations) != revocations;
         let is_first = std::mem::replace(&mut session.noticed, version) == 0;
         session.expiry = session.expiry.max(map.expiry);
+        let placed = std::mem::replace(&mut session.placement_version, map.placement_version());
+        if revoked || placed != map.placement_version() {
+            session.urgent = session.urgent.max(version);
+        }
+        if revoked && map.is_slow(id.node) {
+            session.revocation_purge =
+                Some((session.next_purge, session.heard_until + DRIFT_MARGIN));
+        }
         let terms: Vec<_> = map.shards.iter().map(|(shard, info)| (*shard, info.term)).collect();
         drop((map, session));
 
@@ -437,6 +500,7 @@ impl Client {
     /// Voids read tokens in memory now, grants in flight included, and starts purging the kernel.
     pub(crate) fn void_tokens(&self, shard: Option<ShardId>) {
         self.0.cache.borrow_mut().void_all(shard);
+        self.0.short_leases.borrow_mut().void();
         self.0.session.borrow_mut().voids += 1;
         let purge = self.0.kernel.forget_all(shard);
         // The shard may go on to show one name of our rename, so its other name must go too.
@@ -491,6 +555,8 @@ impl Client {
             channel.changed.notify();
         }
         let robbed = self.0.files.borrow_mut().fence(was_saved);
+        let files = self.0.files.borrow().all();
+        files.into_iter().for_each(|file| self.0.kernel.fenced(file.ino));
         robbed.into_iter().for_each(|ino| self.0.kernel.dropped_writes(ino));
         self.void_tokens(None);
         self.delay_acknowledgement(self.0.kernel.yield_all());

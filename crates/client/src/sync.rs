@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use baton_wire::{
-    Errno, Ino, Level,
+    Errno, Ino,
     shard::Query,
-    token::{Forfeits, SaveStores, Saving, Stamp},
+    token::{SaveStores, Saving, Stamp},
 };
 use futures::{FutureExt, StreamExt, channel::oneshot, stream};
 
@@ -36,8 +36,8 @@ pub(crate) struct StoreSaves {
 
 impl Client {
     /// `fsync`: everything written to the file so far, on any mount, is on three disks, and no mount
-    /// can show anything older.
-    pub async fn sync(&self, handle: Handle) -> Result<()> {
+    /// can show anything older. `appends` says whether the handle is an appender's: see `forfeits`.
+    pub async fn sync(&self, handle: Handle, appends: bool) -> Result<()> {
         let has_had_token = self.give_back_at_first_sync(handle);
         let file = self.0.files.borrow().even_if_failed(handle)?.file.clone();
         let will_commit_under =
@@ -54,7 +54,7 @@ impl Client {
             Err(Errno::STALE) => self.settle(&file).await?,
             Err(error) => return Err(error),
         }
-        open.report_forfeits()
+        open.report_forfeits(appends)
     }
 
     /// Has other mounts commit their writes. Gives a version of the content that includes them all.
@@ -70,7 +70,7 @@ impl Client {
             Some(seen) => seen,
             None => self.sight_at_leader(file).await?,
         };
-        if seen.is_mapped_elsewhere && self.0.host.level().get() >= Forfeits::LEVEL {
+        if seen.is_mapped_elsewhere {
             let query = Query::SaveStores { ino: file.ino, nonce: self.0.host.random() };
             self.ask(file.ino.shard(), query).await?;
             seen = self.sight_at_leader(file).await?;
@@ -81,9 +81,7 @@ impl Client {
     /// Call it before setting a file's mtime, which the saving of earlier stores would replace.
     pub async fn save_others_stores(&self, ino: Ino) -> Result<()> {
         // With the write token, the answer to our last change has said whether there is an owner.
-        if self.0.host.level().get() < Forfeits::LEVEL
-            || self.has_write_token_unasked(ino) && !self.is_mapped_elsewhere(ino)
-        {
+        if self.has_write_token_unasked(ino) && !self.is_mapped_elsewhere(ino) {
             return Ok(());
         }
         let is_mapped = match self.cached(ino, |it| Some(it.is_mapped)) {
@@ -103,10 +101,10 @@ impl Client {
     }
 
     async fn sight_at_leader(&self, file: &File) -> Result<Sighting> {
-        let (ino, tells_of_watchers) = (file.ino, self.0.host.level().get() >= Level(7));
+        let ino = file.ino;
         let answer = self.ask(ino.shard(), Query::Read { ino, offset: 0, len: 1 }).await?;
         let view = view_of(&answer, ino)?;
-        if tells_of_watchers && !view.is_watched {
+        if !view.is_watched {
             file.note_settled(view.attr.content_version);
         }
         Ok(Sighting { version: view.attr.content_version, is_mapped_elsewhere: view.is_mapped })

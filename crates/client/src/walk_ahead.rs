@@ -3,13 +3,13 @@
 //! The kernel sends one component of a path at a time, so a cold tree costs a round trip for each
 //! directory. But trees are wide and shallow. When a program first uses a directory, we ask for its
 //! subdirectories together, and then for theirs. Only directories that programs use earn the credit
-//! for that, which bounds the waste. See journal/prefetching-directories.md.
+//! for that, which bounds the waste. See journal/decisions/speed/prefetching-directories.md.
 
 use std::{collections::VecDeque, time::Duration};
 
 use baton_host::{Map, Set, Signal, Time};
 use baton_wire::{
-    Ino, Level,
+    Ino,
     fs::{Entry, Kind},
     shard::Query,
 };
@@ -94,9 +94,7 @@ impl Client {
     /// A program has listed this directory, or has looked up a name there and is about to fetch what it `found`.
     pub(crate) fn note_walk(&self, dir: Ino, found: Option<Entry>) {
         let is_first = |dir: &Inode| dir.entries.is_some() && !dir.is_walked.replace(true);
-        if let Some(mut subdirs) = self.cached(dir, |dir| is_first(dir).then(|| subdirs(dir))?)
-            && self.0.host.level().get() >= Level(7)
-        {
+        if let Some(mut subdirs) = self.cached(dir, |dir| is_first(dir).then(|| subdirs(dir))?) {
             subdirs.retain(|dir| found.is_none_or(|found| found.ino != *dir));
             self.0.walk_ahead.borrow_mut().note_use(subdirs, self.0.host.now());
             self.walk_ahead();

@@ -10,6 +10,8 @@ const MIB: u64 = 1024 * 1024;
 pub struct Config {
     /// The state file's page cache.
     pub cache_bytes: u64,
+    /// The rows that have been read lately, for all groups together.
+    pub row_cache_bytes: u64,
     /// The time between a busy group's heartbeats. A follower stands for election after seven to ten
     /// silent ticks (twice that in a group that has long been idle), or at once if its connection to
     /// the leader breaks.
@@ -35,6 +37,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             cache_bytes: 64 * MIB,
+            row_cache_bytes: 64 * MIB,
             tick: Duration::from_millis(100),
             checkpoint_bytes: 8 * MIB,
             checkpoint_every: Duration::from_secs(60),

@@ -168,9 +168,20 @@ impl<M: Machine> Group<M> {
         term: u64,
         command: &M::Command,
     ) -> impl Future<Output = Result<M::Outcome, NotLeader>> + use<M> {
+        self.propose_with(term, command, false)
+    }
+
+    /// The same. If it `is_urgent`, the caller can act on the outcome before this replica applies
+    /// the commands that have committed with it. That costs them one turn of the role's tasks.
+    pub fn propose_with(
+        &self,
+        term: u64,
+        command: &M::Command,
+        is_urgent: bool,
+    ) -> impl Future<Output = Result<M::Outcome, NotLeader>> + use<M> {
         self.engine.flush_soon();
         let entry = self.replica.stored.table.level().encode(command);
-        self.replica.propose(term, entry.into()).map_err(|_| NotLeader)
+        self.replica.propose(term, entry.into(), is_urgent).map_err(|_| NotLeader)
     }
 
     /// Succeeds if this replica still led after the call, once the table holds everything that

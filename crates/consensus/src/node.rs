@@ -2,7 +2,8 @@
 //!
 //! The disk is never waited for. Records go to the store, and each message is held back only until
 //! the records that it vouches for are durable. So a leader replicates while it syncs, and its own
-//! copy counts towards a majority only once it is synced (I1).
+//! copy counts towards a majority only once it is synced (I1). A follower's acknowledgement goes to
+//! the store with its entries, and is sent by the thread that has synced them.
 
 mod elections;
 mod forks;
@@ -19,7 +20,7 @@ use std::{collections::VecDeque, rc::Rc};
 use baton_host::{Host, Map};
 use baton_wire::ReplicaId;
 use raft::{
-    RawNode, StateRole,
+    Progress, RawNode, StateRole,
     eraftpb::{Message, MessageType},
 };
 
@@ -204,6 +205,24 @@ impl Node {
         chores
     }
 
+    /// Whether the end of a sync may let this replica do something at once. Otherwise it can hear
+    /// of that with its next message or tick.
+    pub fn awaits_sync(&self) -> bool {
+        let raft = &self.raw.raft;
+        let could_decide = || match raft.state {
+            StateRole::Follower => self.probation.is_some(),
+            // Its own copy commits nothing before another replica has the entry too.
+            StateRole::Leader => {
+                let is_ahead = |(id, peer): (&u64, &Progress)| {
+                    *id != raft.id && peer.matched > raft.raft_log.committed
+                };
+                raft.prs().is_singleton() || raft.prs().iter().any(is_ahead)
+            }
+            StateRole::PreCandidate | StateRole::Candidate => true,
+        };
+        !self.held.is_empty() || !self.unsynced.is_empty() && could_decide()
+    }
+
     /// Notes that an entry has been applied. That may be before this replica has synced it: it is
     /// committed, so a majority has. raft-rs 0.7 would wait, and a leader's slow disk would then
     /// hold up its whole group.
@@ -306,9 +325,16 @@ impl Node {
             Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::TakeOver => self.vote_record,
             _ => self.last_record,
         };
+        let acknowledged = match message {
+            Raft::Appended { index } => Some(Point { index, term }),
+            _ => None,
+        };
         let envelope = self.envelope(to, term, Body::Raft(message));
         if needs <= self.store.synced() {
             return self.send_or_gather(envelope, outbox);
+        }
+        if let Some(point) = acknowledged.filter(|_| self.store.has_pending()) {
+            return self.store.acknowledge(self.stored.group, point, outbox.prepare(envelope));
         }
         if self.held.len() == HELD_MAX {
             self.held.pop_front();

@@ -40,13 +40,27 @@ pub(crate) struct Replica<M: Machine> {
     reign: RefCell<Option<Reign<M::Outcome>>>,
 }
 
+/// When a replica needs its next flush.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NextFlush {
+    Soon,
+    /// Once the tasks that it has woken, and those that they wake, have had their turn.
+    AfterAnswers,
+}
+
+/// Whoever has proposed a command.
+struct Proposer<O> {
+    outcome: oneshot::Sender<O>,
+    is_urgent: bool,
+}
+
 /// Those who wait for a leader, in one term.
 struct Reign<O> {
     term: u64,
     /// Commands that are not in the log yet. They are never refused while the term lasts, so a
     /// later one cannot overtake them; their number is bounded by the callers that wait.
-    queued: VecDeque<(Bytes, oneshot::Sender<O>)>,
-    appended: VecDeque<(u64, oneshot::Sender<O>)>,
+    queued: VecDeque<(Bytes, Proposer<O>)>,
+    appended: VecDeque<(u64, Proposer<O>)>,
     /// One round of heartbeats confirms all the reads that were waiting when it began.
     next_reads: Vec<oneshot::Sender<()>>,
     round: Option<ReadRound>,
@@ -98,9 +112,15 @@ impl<M: Machine> Replica<M> {
         self.stored.log.borrow().applied.last.index
     }
 
-    pub fn propose(&self, term: u64, command: Bytes) -> oneshot::Receiver<M::Outcome> {
-        let (sender, receiver) = oneshot::channel();
-        self.in_term(term, |reign| reign.queued.push_back((command, sender)));
+    pub fn propose(
+        &self,
+        term: u64,
+        command: Bytes,
+        is_urgent: bool,
+    ) -> oneshot::Receiver<M::Outcome> {
+        let (outcome, receiver) = oneshot::channel();
+        let proposer = Proposer { outcome, is_urgent };
+        self.in_term(term, |reign| reign.queued.push_back((command, proposer)));
         receiver
     }
 
@@ -127,11 +147,17 @@ impl<M: Machine> Replica<M> {
         chores.snapshots_for
     }
 
-    /// The second half of a flush. It returns whether another is needed.
-    pub fn apply_committed(&self) -> bool {
-        let mut needs_flush = false;
+    /// The second half of a flush. It says whether another is needed.
+    pub fn apply_committed(&self) -> Option<NextFlush> {
+        let (mut needs_flush, mut has_urgent_answer) = (false, false);
+        let mut next = None;
         for count in 1.. {
             let Some((index, entry)) = self.next_committed() else { break };
+            if has_urgent_answer {
+                next = Some(NextFlush::AfterAnswers);
+                break;
+            }
+            has_urgent_answer = self.is_urgent(index);
             needs_flush |= matches!(entry.content, Content::Membership(_));
             self.store.health.check(self.apply(index, entry));
             if count == APPLY_BATCH {
@@ -143,7 +169,13 @@ impl<M: Machine> Replica<M> {
         if let Some(reign) = self.reign.borrow_mut().as_mut().filter(|_| self.is_running()) {
             needs_flush |= reign.finish_reads(self.applied());
         }
-        needs_flush
+        needs_flush.then_some(NextFlush::Soon).or(next)
+    }
+
+    fn is_urgent(&self, index: u64) -> bool {
+        let reign = self.reign.borrow();
+        let first = reign.as_ref().and_then(|reign| reign.appended.front());
+        first.is_some_and(|(at, proposer)| *at == index && proposer.is_urgent)
     }
 
     /// Publishes changes of leadership. A reign ends before anything from a later term is applied,
@@ -199,7 +231,7 @@ impl<M: Machine> Replica<M> {
                     && let Some(reign) = &mut *self.reign.borrow_mut()
                     && let Some((_, caller)) = reign.appended.pop_front_if(|(at, _)| *at == index)
                 {
-                    let _ = caller.send(outcome);
+                    let _ = caller.outcome.send(outcome);
                 }
             }
             Content::Membership(bytes) => {

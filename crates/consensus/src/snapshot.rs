@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Map, Signal, Time};
+use baton_host::{Either, Map, Signal, Time, race};
 use baton_wire::ReplicaId;
 use bytes::Bytes;
 
@@ -100,7 +100,9 @@ impl<M: Machine> Engine<M> {
         transfers.attempts.set(attempt);
         transfers.outgoing.borrow_mut().insert(to, Outgoing { attempt, received: Some(0) });
 
-        let arrived = self.send_pieces(&replica, to, term, attempt).await.is_some();
+        let sending = self.send_pieces(&replica, to, term, attempt);
+        let outcome = race(sending, self.store.until_a_view_costs_too_much()).await;
+        let arrived = matches!(outcome, Either::Left(Some(())));
         tracing::debug!(group = replica.stored.group, ?to, arrived, "sent a snapshot");
         let mut outgoing = transfers.outgoing.borrow_mut();
         if outgoing.get(&to).is_some_and(|outgoing| outgoing.attempt == attempt) {

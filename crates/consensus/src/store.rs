@@ -2,7 +2,8 @@
 //!
 //! A change is made in memory at once and noted as a numbered record. One sync at a time writes
 //! all the records that have gathered; whoever must not speak before a record is durable compares
-//! its number with [`Store::synced`].
+//! its number with [`Store::synced`]. A sync wakes the role's thread only if it fails or somebody
+//! [awaits](Store::await_sync) it, so that number may lag until the next flush.
 
 mod checkpoint;
 #[cfg(test)]
@@ -24,12 +25,12 @@ mod trim;
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
-    rc::Rc,
+    rc::{Rc, Weak},
     sync::Arc,
     time::Duration,
 };
 
-use baton_host::{Gate, Host, Signal, Time};
+use baton_host::{Gate, Host, Prepared, Signal, Task, Time};
 use baton_wire::ReplicaId;
 
 pub use self::space::Room;
@@ -46,7 +47,7 @@ use self::{
 use crate::{
     Config, Error, Table,
     health::Health,
-    log::{Applied, Entry, HardState, Log},
+    log::{Applied, Entry, HardState, Log, Point},
     succession::LogEnd,
     view::Base,
 };
@@ -84,6 +85,8 @@ pub(crate) struct Store {
     synced: Cell<u64>,
     saved: Cell<u64>,
     sync_finished: Signal,
+    pub awaited_sync_finished: Signal,
+    _listener: Task,
     /// For how many ticks records have waited with no sync finishing.
     stalled_ticks: Cell<u32>,
     last_sync_ticks: Cell<u32>,
@@ -96,6 +99,8 @@ pub(crate) struct Store {
     contents: Cell<Contents>,
     is_checkpointing: Cell<bool>,
     pub checkpoint_finished: Rc<Signal>,
+    /// How many of the next checkpoints trim a tight disk, although its contents have not fallen.
+    trims_owed: Cell<u8>,
     checkpointed_at: Cell<Time>,
     next_checkpoint_percent: Cell<u64>,
 }
@@ -133,19 +138,24 @@ impl Store {
         let groups = found.groups.into_iter().map(|(group, (id, base, log))| {
             (group, Stored::new(group, id, Table::new(base, health.clone(), host.level()), log))
         });
-        Ok(Rc::new(Self {
-            groups: RefCell::new(groups.collect()),
+        let groups = RefCell::new(groups.collect());
+        let (log_bytes, scribe) = (found.ring.live_bytes(), Scribe::new(found.ring));
+        Ok(Rc::new_cyclic(|store| Self {
+            _listener: host.spawn_owned(Self::listen(store.clone(), scribe.clone())),
+            groups,
             erased: RefCell::new(found.erased),
             log_id: found.log_id,
-            log_bytes: Cell::new(found.ring.live_bytes()),
-            scribe: Scribe::new(found.ring),
+            log_bytes: Cell::new(log_bytes),
+            scribe,
             pending: RefCell::default(),
             pending_bytes: Cell::new(0),
             admitted_bytes: Cell::new(0),
             recorded: Cell::new(found.records),
             synced: Cell::new(found.records),
             saved: Cell::new(found.saved),
+            trims_owed: Cell::new(0),
             sync_finished: Signal::default(),
+            awaited_sync_finished: Signal::default(),
             stalled_ticks: Cell::new(0),
             last_sync_ticks: Cell::new(0),
             directory,
@@ -269,7 +279,16 @@ impl Store {
 
     /// Waits until every record is durable, which is for ever if the disk fails.
     pub async fn until_synced(&self) {
-        self.sync_finished.until(|| self.synced() == self.recorded()).await;
+        while self.synced() < self.recorded() {
+            self.until_synced_to(self.recorded()).await;
+        }
+    }
+
+    async fn until_synced_to(&self, record: u64) {
+        while self.synced() < record {
+            self.await_sync();
+            self.sync_finished.wait().await;
+        }
     }
 
     /// The records up to this number are durable.
@@ -295,25 +314,50 @@ impl Store {
         self.config.tick * self.stalled_ticks.get()
     }
 
-    /// Sends the pending records on their way to the disk. If they begin a batch, it gives a future
-    /// that ends with the batch's sync, and must be run to its end.
-    pub fn start_sync(self: &Rc<Self>) -> Option<impl Future<Output = ()> + use<>> {
+    /// Whether there are records that the next [`Self::start_sync`] will send to the disk.
+    pub fn has_pending(&self) -> bool {
+        !self.pending.borrow().records.is_empty()
+    }
+
+    /// Sends a follower's acknowledgement once all the records so far are durable. Some must be
+    /// [pending](Self::has_pending).
+    pub fn acknowledge(&self, group: u32, point: Point, packet: Prepared) {
+        self.pending.borrow_mut().acknowledge(group, point, packet);
+    }
+
+    /// Sends the pending records on their way to the disk.
+    pub fn start_sync(&self) {
         self.admitted_bytes.set(0);
-        if self.pending.borrow().records.is_empty() {
-            return None;
+        if self.has_pending() {
+            let (last, saved, level) = (self.recorded(), self.saved.get(), self.host.level().get());
+            self.scribe.sync(&self.host, Batch { last, saved, level, ..self.pending.take() });
         }
-        let (last, saved, level) = (self.recorded(), self.saved.get(), self.host.level().get());
-        let batch = Batch { last, saved, level, ..self.pending.take() };
-        let (syncing, store) = (self.scribe.sync(&self.host, batch)?, self.clone());
-        Some(async move {
-            let Ok(outcome) = syncing.await else { return };
-            let Some(synced) = store.health.check(outcome) else { return };
-            store.pending_bytes.update(|bytes| bytes - synced.entry_bytes);
-            store.log_bytes.update(|bytes| bytes + synced.log_bytes);
-            store.synced.update(|last| last.max(synced.last));
-            store.last_sync_ticks.set(store.stalled_ticks.take());
-            store.sync_finished.notify();
-        })
+    }
+
+    /// Has the first sync that is not [noted](Self::note_syncs) yet wake the role's thread, and
+    /// notify `awaited_sync_finished`.
+    pub fn await_sync(&self) {
+        self.scribe.await_outcome();
+    }
+
+    /// Takes in the syncs that have ended.
+    pub fn note_syncs(&self) {
+        let Some(outcome) = self.scribe.take_outcome() else { return };
+        let Some(synced) = self.health.check(outcome) else { return };
+        self.pending_bytes.update(|bytes| bytes - synced.entry_bytes);
+        self.log_bytes.update(|bytes| bytes + synced.log_bytes);
+        self.synced.set(synced.last);
+        self.last_sync_ticks.set(self.stalled_ticks.take());
+        self.sync_finished.notify();
+    }
+
+    async fn listen(store: Weak<Self>, scribe: Scribe) {
+        loop {
+            scribe.until_awaited_outcome().await;
+            let Some(store) = store.upgrade() else { return };
+            store.note_syncs();
+            store.awaited_sync_finished.notify();
+        }
     }
 
     fn record(&self, group: u32, record: Record) {

@@ -1,6 +1,7 @@
 //! Tests that need the crate's insides. Whole groups are tested in `tests/groups`.
 
 mod fuzz;
+mod row_cache;
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -28,7 +29,8 @@ fn a_table_is_an_ordered_map_whichever_layers_hold_its_keys() {
     let config = Config { checkpoint_bytes: 2048, ..Config::default() };
     let store = world.block_on(Store::open(host.clone(), "groups", config)).unwrap();
     let table = store.resume_or_begin(0, replica(0), &[]).table.clone();
-    world.block_on(store.start_sync().unwrap());
+    store.start_sync();
+    world.block_on(store.until_synced());
 
     let mut model = BTreeMap::new();
     for step in 0..20_000u32 {
@@ -203,9 +205,8 @@ fn an_emptied_state_file_is_replaced_by_a_small_one() {
             let host = world.host(node, Role::Shard);
             let store = world.block_on(Store::open(host, "groups", config.clone())).unwrap();
             let table = store.resume_or_begin(0, replica(0), &[]).table.clone();
-            if let Some(sync) = store.start_sync() {
-                world.block_on(sync);
-            }
+            store.start_sync();
+            world.block_on(store.until_synced());
             (store, table)
         };
         let (store, table) = open();
@@ -246,7 +247,8 @@ fn a_state_file_whose_growth_was_interrupted_is_not_taken_for_a_truncated_one() 
         };
         let store = open();
         let table = store.resume_or_begin(0, replica(0), &[]).table.clone();
-        world.block_on(store.start_sync().unwrap());
+        store.start_sync();
+        world.block_on(store.until_synced());
         (0..500u32).for_each(|number| table.put(&number.to_be_bytes(), vec![1; 500]));
         world.power_cut_after(node, seed % 10);
         store.checkpoint_if_due();

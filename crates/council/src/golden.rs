@@ -5,7 +5,7 @@ use baton_golden::{calls, check_messages, check_stored, types};
 use crate::{
     Founder,
     agent::{identity::Identity, stored_map::StoredMap},
-    messages::{CheckIn, Disclaim, Forward, Register, Report, Vouch},
+    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report, Vouch},
     recover::messages::{AdoptCharter, GetLife, GiveUp, Inquest, Outlived, RefoundShards},
     state::{Charter, Command, Row},
 };
@@ -24,6 +24,7 @@ fn golden_messages_of_agents() {
         Report,
         Vouch,
         Forward,
+        ForwardAll,
         GiveUp,
         RefoundShards,
         Inquest,

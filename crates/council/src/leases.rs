@@ -12,7 +12,7 @@ use std::{
 use baton_host::Time;
 use baton_wire::{
     NodeId, SessionId,
-    map::{ClusterMap, Standing},
+    map::{ClusterMap, NodeInfo},
     timing::{DRIFT_MARGIN, LEASE, RENEW_EVERY, WINDOW},
 };
 
@@ -225,6 +225,10 @@ impl Leases {
         self.shown.retain(|node, _| !map.has_forgotten(*node));
     }
 
+    pub fn silence(&self, session: SessionId) -> Duration {
+        self.sessions.get(&session).map_or(Duration::ZERO, |lease| lease.silence)
+    }
+
     pub fn longest_silence_of_a_store(&self, map: &ClusterMap) -> Duration {
         let stores = |node| map.nodes.get(&node).is_some_and(|info| info.stores);
         let leases = self.sessions.iter().filter(|(session, _)| stores(session.node));
@@ -238,7 +242,7 @@ impl Leases {
         ends.any(|closes| now < closes && closes + MISSED_AFTER < now + TRUST)
     }
 
-    /// A node in maintenance has no window even while it is in touch, so its silence counts too.
+    /// A node that is slow or in maintenance has no window even while it is in touch, so its silence counts too.
     pub fn is_out_of_touch(&self, node: NodeId, now: Time) -> bool {
         let [first, last] = [0, u32::MAX].map(|incarnation| SessionId { node, incarnation });
         self.sessions.range(first..=last).all(|(_, lease)| {
@@ -253,17 +257,35 @@ impl Leases {
         lease.is_none_or(|lease| version <= lease.settled_through(now))
     }
 
+    pub fn holdouts(&self, now: Time) -> Holdouts {
+        let all = self.sessions.iter().map(|(id, lease)| (lease.settled_through(now), *id));
+        let first = all.clone().min();
+        let others = all.filter(|(_, id)| Some(id.node) != first.map(|it| it.1.node));
+        Holdouts([first, others.min()])
+    }
+
+    /// While this holds, no other session's progress settles anything, so there is no need to look at them all.
+    pub fn are_unmoved(&self, holdouts: &Holdouts, now: Time) -> bool {
+        holdouts.0.iter().flatten().all(|(version, id)| {
+            self.sessions.get(id).is_some_and(|lease| lease.settled_through(now) == *version)
+        })
+    }
+}
+
+/// The session for which the fewest notices have settled, and the same among those of other nodes. Each comes
+/// with the version up to which they have.
+pub struct Holdouts([Option<(u64, SessionId)>; 2]);
+
+impl Holdouts {
     /// The latest version whose notices have settled for every session.
-    pub fn settled_through(&self, map: &ClusterMap, now: Time) -> u64 {
-        self.sessions.values().map(|lease| lease.settled_through(now)).fold(map.version, u64::min)
+    pub fn settled_through(&self, map: &ClusterMap) -> u64 {
+        self.0[0].map_or(map.version, |(version, _)| version.min(map.version))
     }
 
     /// The node that holds that version back most, and what it would be without that node.
-    pub fn settled_but_for_one(&self, map: &ClusterMap, now: Time) -> Option<(NodeId, u64)> {
-        let all = self.sessions.iter().map(|(id, lease)| (lease.settled_through(now), id.node));
-        let (_, straggler) = all.clone().min()?;
-        let others = all.filter(|(_, node)| *node != straggler).map(|(version, _)| version);
-        Some((straggler, others.fold(map.version, u64::min)))
+    pub fn settled_but_for_one(&self, map: &ClusterMap) -> Option<(NodeId, u64)> {
+        let rest = self.0[1].map_or(map.version, |(version, _)| version.min(map.version));
+        Some((self.0[0]?.1.node, rest))
     }
 }
 
@@ -277,7 +299,7 @@ impl Lease {
 }
 
 pub fn gets_windows(map: &ClusterMap, node: NodeId) -> bool {
-    map.nodes.get(&node).is_none_or(|info| info.standing != Standing::Maintenance)
+    map.nodes.get(&node).is_none_or(NodeInfo::may_cache)
 }
 
 pub fn live_sessions(map: &ClusterMap) -> impl Iterator<Item = SessionId> {

@@ -16,9 +16,11 @@ mod fuzz;
 #[cfg(test)]
 mod golden;
 mod history;
+mod laggards;
 mod leader;
 mod leases;
 mod messages;
+pub mod park;
 mod plan;
 mod policy;
 mod racks;
@@ -29,6 +31,7 @@ mod state;
 
 use std::io;
 
+pub use agent::acls::declare_acls;
 pub use agent::{
     identity::{check_format, check_owner},
     run, salvage, stand_aside,

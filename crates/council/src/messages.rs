@@ -158,3 +158,8 @@ pub struct Forward {
     pub relay: Relay,
 }
 call!(124, Council, Forward => Option<Bytes>);
+
+/// From level 9: the same for many renewals. One that the leader cannot answer at once gets `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardAll(pub Vec<Forward>);
+call!(126, Council, ForwardAll => Vec<Option<Bytes>>);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use baton_wire::{
     Level, Life, NodeId, ProjectId,
     limits::Limits,
-    map::{ClusterMap, Quota, Standing},
+    map::{ClusterMap, Parking, Quota, Standing},
     snapshot::Schedule,
 };
 
@@ -18,10 +18,12 @@ pub struct Policy {
     level: Level,
     /// Without the transient ones, which come and go too often. Each with whether it stores.
     nodes: Vec<(NodeId, bool, Standing, Limits)>,
+    parked: Vec<(NodeId, Parking)>,
     snapshots: Vec<u64>,
     schedule: Schedule,
     quotas: BTreeMap<ProjectId, Quota>,
     rebuild_cap: Option<u64>,
+    declares_acls: bool,
 }
 
 impl Policy {
@@ -31,10 +33,16 @@ impl Policy {
             life: map.life,
             level: map.level,
             nodes: lasting.map(|(node, it)| (*node, it.stores, it.standing, it.limits)).collect(),
+            parked: map
+                .nodes
+                .iter()
+                .filter_map(|(node, it)| Some((*node, it.parking()?)))
+                .collect(),
             snapshots: map.snapshots.keys().copied().collect(),
             schedule: map.schedule,
             quotas: map.quotas.clone(),
             rebuild_cap: map.rebuild_cap,
+            declares_acls: map.acls.stage == baton_wire::acl::Stage::Declared,
         }
     }
 }

@@ -13,6 +13,7 @@ use baton_wire::{
 
 use crate::{
     messages::{Report, Stamp},
+    plan::REPLACE_AFTER,
     state::{Condition, GroupId},
 };
 
@@ -93,6 +94,13 @@ impl Roster {
     pub fn discount(&mut self, node: NodeId) {
         let Heard { silence, absence, .. } = self.agents.remove(&node).unwrap_or_default();
         self.agents.insert(node, Heard { silence, absence, ..Heard::default() });
+    }
+
+    /// Counts the node as absent for long enough to be replaced. Its next report undoes that.
+    pub fn presume_dead(&mut self, node: NodeId) {
+        let heard = self.agents.entry(node).or_default();
+        heard.silence = heard.silence.max(SILENT_AFTER);
+        heard.absence = heard.absence.max(REPLACE_AFTER);
     }
 
     /// Whether the node has said that its replica of the group votes.

@@ -57,7 +57,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         // `quick` saves reading the data, by an amount that was not measured, but misses rot that
-        // no store has noticed. It is for routine checks of large trees (journal/what-grows.md).
+        // no store has noticed. It is for routine checks of large trees (journal/measurements/what-grows.md).
         Self { quick: false, leak_after: Duration::from_secs(3600) }
     }
 }

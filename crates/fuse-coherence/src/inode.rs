@@ -4,6 +4,7 @@
 //! was out, and then goes on with the size that it had. So we do not know its size: we know a
 //! range. A read that used a size outside the truth would end early, or run on into zeros.
 
+mod handover;
 mod size;
 
 use std::{ops::Range, rc::Weak};
@@ -14,12 +15,12 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Timestamp},
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
     attributes::Demand,
     dentry::aliases::Aliases,
     size::{ends::Ends, falls::Falls, freeze::Refreshes, overshoots::Overshoots},
+    ttl::popularity::Popularity,
 };
 
 /// A place in the order of this mount's own changes.
@@ -46,7 +47,7 @@ pub enum Need {
 }
 
 /// Names a file's content. Buffered writes change the time and size before the version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Content(u64, Timestamp, u64);
 
 impl Content {
@@ -67,10 +68,9 @@ impl Permissions {
 
 /// A reply that gives the file a size when its caller wakes, and that nothing can make void. The
 /// caller holds the file's lock until then, so there is one at most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Late {
     thread: u32,
-    #[serde(skip)]
     answered: Tick,
     /// The kernel's size will be no lower than it is or the first, and no higher than the second.
     sizes: (u64, u64),
@@ -79,7 +79,6 @@ pub struct Late {
     /// Until the caller has dropped every page, the kernel takes no other size.
     is_truncation: bool,
     /// Other nodes cannot change the file until then.
-    #[serde(skip)]
     is_held: bool,
 }
 
@@ -107,28 +106,22 @@ impl Late {
     }
 }
 
-/// A handover passes on what describes the kernel, and skips what describes this process.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Inode {
     /// References that the kernel has not given back: under any id, and under the inode's own.
     pub lookups: u64,
     pub own_lookups: u64,
-    #[serde(skip)]
     pub aliases: Aliases,
     /// Removals of a name for whose sake the kernel is being told too high a link count.
-    #[serde(skip)]
     pub overcounts: u32,
     /// When a reply last carried its attributes.
-    #[serde(skip)]
     pub told_at: Time,
-    #[serde(skip)]
     pub demand: Demand,
-    #[serde(skip)]
+    pub popularity: Popularity,
     pub recalled_at: Option<Time>,
     /// It has been told of a change to its mode or owner, and may have discarded that reply.
     pub has_new_permissions: bool,
     /// Those have changed since a change of a name last had the directory's lock.
-    #[serde(skip)]
     pub may_have_outdated_check: bool,
     /// Open handles. Even one that cannot read can start read-ahead, and so lock pages.
     pub handles: u32,
@@ -137,47 +130,34 @@ pub struct Inode {
     /// Those among them that can write too, and so store into a mapping.
     pub storers: u32,
     /// Pages from before the first of those, or from a daemon that had no claim, have yet to be purged.
-    #[serde(skip)]
     pub has_unclaimed_pages: bool,
     /// How many threads of ours are raising the size outside a freeze.
-    #[serde(skip)]
     rises: u32,
     /// The largest size that one of them is to see. No knock takes that away before it has.
-    #[serde(skip)]
     rising_to: u64,
     /// A descriptor of one of those has been closed, so no `close` need follow a mapping's end.
     pub has_closed_storer: bool,
     /// Since the first of those, a mapping has had pages written back.
-    #[serde(skip)]
     pub was_written_back: bool,
     /// An append has landed beyond the offset that the kernel gave it, or before.
     pub has_stray_appends: bool,
     /// No change of content up to this version has a lease left to break.
     pub announced_version: u64,
-    #[serde(skip)]
     pub watch_slot: Option<u32>,
     /// Purges of the whole file that have not finished.
-    #[serde(skip)]
     pub purging: u32,
     /// Reads into its pages, and write-backs, that are waiting for the cluster.
-    #[serde(skip)]
     pub transfers: u32,
     /// The write-backs among those.
-    #[serde(skip)]
     pub write_backs: u32,
     /// An `fallocate` is waiting for a purge. Until it is answered the kernel takes no new size.
-    #[serde(skip)]
     pub is_allocating: bool,
     /// The file's size while an `fallocate` keeps other nodes from changing it. The kernel's is no larger.
-    #[serde(skip)]
     held_size: (u64, Weak<Hold>),
     /// A thread of ours is about to raise the kernel's size, so a look at that proves nothing.
-    #[serde(skip)]
     pub is_rising: bool,
-    #[serde(skip)]
     pub refreshes: Refreshes,
     /// One task at a time brings the kernel up to date.
-    #[serde(skip)]
     pub settling: bool,
     /// The newest attributes told to the kernel, with the size that it should now have.
     told: Attr,
@@ -193,46 +173,33 @@ pub struct Inode {
     landing: Option<(u32, u64)>,
     late: Option<Late>,
     /// The last caller of `fallocate`. On waking it waits for the page at the kernel's old size.
-    #[serde(skip)]
     pub allocator: Option<u32>,
     /// The caller behind whom a thread of ours has queued for the file's lock.
-    #[serde(skip)]
     pub followed: Option<Late>,
     /// Knocks that have not returned, and the lowest size told since there were none.
-    #[serde(skip)]
     knocks: u32,
-    #[serde(skip)]
     knocked_down_to: Option<u64>,
     /// That size, if the file has grown although one of them may yet clear what lies beyond.
-    #[serde(skip)]
     barred_from: Option<u64>,
     /// The knocks that have a claim, or are waiting for one.
-    #[serde(skip)]
     pub claimed_knocks: u32,
     /// Its readers use the page cache.
     pub is_paged: bool,
     /// One of them will, though it may not have begun.
-    #[serde(skip)]
     pub has_cached_handle: bool,
     /// How many reads into its pages have arrived.
-    #[serde(skip)]
     pub page_reads: u64,
-    #[serde(skip)]
     pub falls: Falls,
-    #[serde(skip)]
     pub overshoots: Overshoots,
     /// The lowest offset from which a cached page may have been padded with zeros.
     padded_from: Option<u64>,
     /// A size that is to be told once a purge has finished.
-    #[serde(skip)]
     incoming: u64,
     /// The newest content known. Whatever is read from now on is at least this new.
     newest: Content,
     /// The oldest content that a cached page may belong to.
     pages: Option<Content>,
-    #[serde(skip)]
     written_at: Tick,
-    #[serde(skip)]
     cut_at: Tick,
 }
 
@@ -253,6 +220,7 @@ impl Inode {
             overcounts: 0,
             told_at: Time::default(),
             demand: Demand::default(),
+            popularity: Popularity::default(),
             recalled_at: None,
             has_new_permissions: false,
             may_have_outdated_check: false,

@@ -19,6 +19,8 @@ use crate::{Caches, Inode, Tick, shared::table::Uses};
 #[derive(Default)]
 pub struct Doubts {
     files: Map<Ino, Doubt>,
+    /// How often any have been doubted.
+    rounds: u64,
     /// When other nodes stop waiting for us. It stands until no file is doubted.
     due: Option<Time>,
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
@@ -69,32 +71,66 @@ impl Caches {
         let loss = self.note_losses();
         self.watch.borrow().keep_gate_shut(loss);
         self.watch.borrow().renewed(until);
+        self.watch.borrow().name_session(self.client.reportable_session());
     }
 
     /// No leader may be refreshing these files any more. It goes on without us when the present window
     /// ends, however many renewals follow.
     pub(crate) fn doubt_open_files(&self, concerns: impl Fn(Ino) -> bool) {
-        let (since, watch, mut doubts) =
-            (self.tick(), self.watch.borrow(), self.doubts.borrow_mut());
-        for (ino, inode) in self.inodes.borrow().iter() {
-            if inode.handles > 0 && concerns(*ino) {
-                let sizes = (inode.least_size(), inode.largest_size());
-                let due = watch.heard_until().max(doubts.inherited_until);
-                doubts.files.entry(*ino).or_insert(Doubt { since, sizes, due }).since = since;
-                doubts.callers.remove(ino);
-                if let Some(writers) = doubts.writers.get_mut(ino) {
-                    writers.doubt(watch.heard_until());
-                    self.publish_due(*ino, writers);
-                }
-                watch.doubt_from(Some(*doubts.due.get_or_insert(watch.heard_until())));
+        let (inodes, doubts) = (self.inodes.borrow(), self.doubts.borrow());
+        let is_used = |ino, inode: &Inode| {
+            inode.readers > 0 || inode.handles > 0 && doubts.writers.contains_key(&ino)
+        };
+        let used = inodes.iter().filter(|(ino, inode)| is_used(**ino, inode) && concerns(**ino));
+        let used = Vec::from_iter(used.map(|(ino, _)| *ino));
+        drop((inodes, doubts));
+        self.doubt(used.into_iter().filter(|ino| !self.heed_fences(*ino)).collect());
+    }
+
+    /// That goes for their pages too. A purge sticks at the first page that is being read, and the read may be
+    /// waiting for that very leader. So the supervisor, which goes round such pages, ends it in time.
+    pub(crate) fn have_purge_watched(&self, ino: Ino) {
+        let slot = self.with_inode(ino, |inode| inode.watch_slot.filter(|_| inode.purging > 0));
+        slot.flatten().inspect(|slot| self.watch.borrow().begin_purge(*slot));
+    }
+
+    fn doubt(&self, inos: Vec<Ino>) {
+        let (since, watch, inodes, mut doubts) =
+            (self.tick(), self.watch.borrow(), self.inodes.borrow(), self.doubts.borrow_mut());
+        doubts.rounds += u64::from(!inos.is_empty());
+        for ino in inos {
+            let Some(inode) = inodes.get(&ino).filter(|it| it.handles > 0) else { continue };
+            let sizes = (inode.least_size(), inode.largest_size());
+            let due = watch.heard_until().max(doubts.inherited_until);
+            doubts.files.entry(ino).or_insert(Doubt { since, sizes, due }).since = since;
+            doubts.callers.remove(&ino);
+            if let Some(writers) = doubts.writers.get_mut(&ino) {
+                writers.doubt(watch.heard_until());
+                self.publish_due(ino, writers);
             }
+            watch.doubt_from(Some(*doubts.due.get_or_insert(watch.heard_until())));
         }
         self.doubts_changed.notify();
     }
 
+    /// A file whose handles are all fenced no longer counts as written. If none can read, it counts as closed until its
+    /// next `open`, so that no lapse doubts it. True in that case.
+    pub fn heed_fences(&self, ino: Ino) -> bool {
+        let is_in_vain = self.client.is_only_open_in_vain(ino);
+        if is_in_vain {
+            self.forget_doubt(ino);
+        }
+        if self.doubts.borrow().writers.contains_key(&ino)
+            && self.client.has_only_fenced_handles(ino)
+        {
+            self.note_use(ino, false);
+        }
+        is_in_vain
+    }
+
     /// The kernel's size for the file may be wrong already.
     pub fn doubt_at_once(&self, ino: Ino) {
-        self.doubt_open_files(|it| it == ino);
+        self.doubt(vec![ino]);
         let mut doubts = self.doubts.borrow_mut();
         if let Some(doubt) = doubts.files.get_mut(&ino) {
             doubt.due = Time(0);
@@ -145,7 +181,7 @@ impl Caches {
     }
 
     /// The file has no handle left that works. The next `open` gives the kernel its size.
-    pub fn forget_doubt(&self, ino: Ino) {
+    pub(crate) fn forget_doubt(&self, ino: Ino) {
         self.forget_loss(ino);
         let mut doubts = self.doubts.borrow_mut();
         doubts.moved.remove(&ino);
@@ -178,7 +214,9 @@ impl Caches {
                 return inode.watch_slot.take().map_or((), |slot| watch.remove(slot));
             }
             inode.watch_slot = inode.watch_slot.or_else(|| watch.add(ino));
-            let writing = inode.storers > 0 || inode.handles > inode.readers;
+            // The supervisor need hold back no append that would fail anyway.
+            let writing = (inode.storers > 0 || inode.handles > inode.readers)
+                && !self.client.has_only_fenced_handles(ino);
             let mut uses = Uses { reading: inode.readers > 0, writing, appending: false };
             if writing {
                 let writers = all.entry(ino).or_insert_with(|| Writers::new(self.host.now()));
@@ -209,6 +247,10 @@ impl Caches {
     /// Until then no other node goes on without us.
     pub fn sure_until(&self) -> Time {
         self.doubts_due().into_iter().fold(self.watch.borrow().heard_until(), Time::min)
+    }
+
+    pub fn rounds_of_doubt(&self) -> u64 {
+        self.doubts.borrow().rounds
     }
 
     pub fn doubted_files(&self) -> Vec<Ino> {

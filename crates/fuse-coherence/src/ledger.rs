@@ -1,6 +1,6 @@
 //! Keeping the ledger up to date. Each call must come before the reply that it is about.
 
-use baton_client::{Client, Stake};
+use baton_client::Stake;
 use baton_fuse_proto::request::Node;
 use baton_wire::{Ino, fs::Kind};
 
@@ -81,19 +81,12 @@ impl Caches {
 
     pub fn enter_new_handle(&self, handle: u64, ino: Ino, file: OpenFile, opened_by: u64) {
         let entry = Entry::Handle { handle, ino, file, opened_by };
+        // It may have been fenced, and reviewed, while it was being opened.
+        self.client.review_later(ino);
         let told = self.client.forfeits_at_first_open(ino);
         self.watch.borrow_mut().with_ledger(|ledger, pages| {
             told.inspect(|&told| ledger.put(pages, Entry::Forfeits { ino, told }));
             ledger.put(pages, entry);
-        });
-    }
-
-    /// An entry that is old only has a loss reported again.
-    fn enter_forfeits(&self) {
-        self.watch.borrow_mut().with_ledger(|ledger, pages| {
-            for (ino, told) in self.client.told_forfeits() {
-                ledger.put(pages, Entry::Forfeits { ino, told });
-            }
         });
     }
 
@@ -104,6 +97,11 @@ impl Caches {
 
     /// Call it with no await between the client's taking the write or the lock and this.
     pub fn raise_stake(&self, ino: Ino, stake: Stake) {
+        self.client.review_later(ino);
+        self.enter_stake(ino, stake);
+    }
+
+    fn enter_stake(&self, ino: Ino, stake: Stake) {
         self.watch.borrow_mut().with_ledger(|ledger, pages| {
             if self.stakes.borrow_mut().insert((ino, stake)) {
                 ledger.put(pages, Entry::Stake { ino, stake });
@@ -118,6 +116,7 @@ impl Caches {
             self.raise_stake(ino, Stake::Writes);
         } else {
             self.kept_at_stake.borrow_mut().remove(&ino);
+            self.client.review_later(ino);
         }
     }
 
@@ -143,17 +142,18 @@ impl Caches {
         }
     }
 
-    /// Lowers the stakes of the files whose writes have been saved, or whose locks have gone.
-    pub fn review_stakes(&self, client: &Client) {
-        self.enter_forfeits();
-        self.watch.borrow_mut().with_ledger(|ledger, pages| {
-            let (mut now, mut stakes) = (client.stakes(), self.stakes.borrow_mut());
-            now.extend(self.kept_at_stake.borrow().iter().map(|ino| (*ino, Stake::Writes)));
-            now.iter().for_each(|&(ino, stake)| ledger.put(pages, Entry::Stake { ino, stake }));
-            for (ino, stake) in stakes.drain().filter(|it| !now.contains(it)) {
-                ledger.erase(pages, Entry::Stake { ino, stake });
-            }
-            *stakes = now;
-        });
+    /// Makes the ledger say what the file has to lose now, and which forfeits it has been told of. An entry for
+    /// those that is old only has a loss reported again.
+    pub fn review_stakes(&self, ino: Ino) {
+        if let Some(told) = self.client.told_forfeits(ino) {
+            let entry = Entry::Forfeits { ino, told };
+            self.watch.borrow_mut().with_ledger(|ledger, pages| ledger.put(pages, entry));
+        }
+        let mut now = self.client.stakes(ino);
+        now.extend(self.kept_at_stake.borrow().contains(&ino).then_some(Stake::Writes));
+        // A crash in between must find too many, and not too few.
+        now.iter().for_each(|stake| self.enter_stake(ino, *stake));
+        let all = [Stake::Writes, Stake::Locks, Stake::Fence];
+        all.into_iter().filter(|it| !now.contains(it)).for_each(|it| self.lower_stake(ino, it));
     }
 }

@@ -2,7 +2,8 @@
 
 use baton_client::Access;
 use baton_fuse_proto::abi::flag;
-use serde::{Deserialize, Serialize};
+
+use crate::handover::frozen;
 
 /// The kernel's mark on the open that `execve` makes.
 const FOR_EXEC: i32 = 0x20;
@@ -10,7 +11,7 @@ const FOR_EXEC: i32 = 0x20;
 const OPENER_SHIFT: u32 = 34;
 const FENCED: u64 = 1 << 63;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct OpenFlags {
     flags: i32,
     /// Truncating must clear the set-id bits.
@@ -57,7 +58,7 @@ impl OpenFlags {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct OpenFile {
     pub flags: OpenFlags,
     pub direct: bool,
@@ -65,13 +66,40 @@ pub struct OpenFile {
     /// A lock has been asked for through it.
     pub has_locked: bool,
     /// It is known to have failed for good. Only the ledger needs this, since a handover has it from the client.
-    #[serde(skip)]
     pub is_fenced: bool,
     /// The thread that opened it.
     pub opener: u32,
     /// The thread that wrote through it last, unless that was an `io_uring`'s worker.
-    #[serde(skip)]
     pub plain_writer: Option<u32>,
+}
+
+impl From<&OpenFile> for frozen::OpenFile {
+    fn from(live: &OpenFile) -> Self {
+        Self {
+            direct: live.direct,
+            has_written: live.has_written,
+            has_locked: live.has_locked,
+            opener: live.opener,
+            flags: frozen::OpenFlags {
+                flags: live.flags.flags,
+                unprivileged: live.flags.unprivileged,
+            },
+        }
+    }
+}
+
+impl From<frozen::OpenFile> for OpenFile {
+    fn from(frozen: frozen::OpenFile) -> Self {
+        Self {
+            direct: frozen.direct,
+            has_written: frozen.has_written,
+            has_locked: frozen.has_locked,
+            opener: frozen.opener,
+            flags: OpenFlags { flags: frozen.flags.flags, unprivileged: frozen.flags.unprivileged },
+            is_fenced: false,
+            plain_writer: None,
+        }
+    }
 }
 
 impl OpenFile {

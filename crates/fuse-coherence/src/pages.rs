@@ -391,6 +391,9 @@ impl Caches {
             caches.with_inode(ino, |inode| {
                 inode.purging = inode.purging.saturating_sub(1);
                 inode.has_unclaimed_pages &= inode.purging > 0;
+                if let (0, Some(slot)) = (inode.purging, inode.watch_slot) {
+                    caches.watch.borrow().end_purge(slot);
+                }
             });
             caches.progress.notify();
             caches.forget_twins(ino, 0..u64::MAX, began).await;
@@ -436,9 +439,11 @@ impl Caches {
         ino: Ino,
         wrong: (u64, u64),
         (supposed_end, true_end): (u64, u64),
+        needs_end: bool,
     ) -> Result<(), Errno> {
-        // With no reader the next open gives the size, and after a crash the next refresh does.
-        let is_used = |inode: &mut Inode| inode.readers > 0 && inode.largest_size() < u64::MAX;
+        // A reader's open gives the size, and after a crash the next refresh does.
+        let is_used =
+            |it: &mut Inode| (needs_end || it.readers > 0) && it.largest_size() < u64::MAX;
         let falls_short = supposed_end < true_end && self.with_inode(ino, is_used) == Some(true);
         let end = if falls_short { true_end } else { supposed_end };
         self.purge_for_growth(ino, wrong, end).await;
@@ -500,7 +505,7 @@ impl Caches {
     }
 
     /// With no handle, no page is locked by a request, so this cannot wait for us.
-    fn purge_if_closed(&self, ino: Ino, wanted: impl FnOnce(&Inode) -> bool) {
+    pub(crate) fn purge_if_closed(&self, ino: Ino, wanted: impl FnOnce(&Inode) -> bool) {
         self.with_inode(ino, |inode| {
             let is_quick = inode.handles == 0 && inode.largest_size() <= INLINE_PURGE_MAX;
             if is_quick && wanted(inode) && inode.take_pages() {
@@ -534,6 +539,7 @@ impl Caches {
             inode.has_unclaimed_pages |= is_first_storer && inode.purging > 0;
             inode.storers += u32::from(flags.may_store());
             inode.handles += 1;
+            inode.popularity.opened(flags.writes(), self.host.now());
             inode.readers += u32::from(flags.reads());
             // It can use the pages that are there with no request.
             inode.is_paged |= flags.reads() && !flags.may_store() && inode.has_pages();

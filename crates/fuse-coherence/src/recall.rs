@@ -83,6 +83,7 @@ impl Caches {
         // A closed file's pages can wait for its next open, and are kept if it is unchanged.
         // Owned pages rest on the log and not on a token, and direct I/O may be filling them.
         let open = self.purge_open_files(|ino, inode| concerns(ino) && !inode.owns_pages());
+        open.iter().for_each(|ino| self.have_purge_watched(*ino));
         let taken_back = self.clone().take_back(inos, batches);
         async move {
             taken_back.await;

@@ -1,6 +1,5 @@
 //! What a daemon shares with its supervisor, which acts on it when the daemon is silent or has gone.
 
-mod absences;
 pub mod holders;
 pub mod kept;
 pub mod ledger;

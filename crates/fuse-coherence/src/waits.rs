@@ -6,7 +6,10 @@ use baton_host::{Host, Map, Time};
 use baton_wire::{
     Ino,
     activity::{Cause, GetWaits, LONG_WAIT, Wait},
+    recent::Details,
 };
+
+use crate::ring::{Ring, Span};
 
 /// One cause can hold up thousands of calls.
 const LOGGED_MAX: usize = 3;
@@ -15,6 +18,7 @@ const LOGGED_MAX: usize = 3;
 pub struct Waits {
     host: Host,
     table: Rc<RefCell<Table>>,
+    pub ring: Ring,
 }
 
 #[derive(Default)]
@@ -26,25 +30,42 @@ struct Table {
 
 /// The wait lasts until this is dropped.
 #[must_use]
-pub struct Waiting(Rc<RefCell<Table>>, u64);
+pub struct Waiting {
+    table: Rc<RefCell<Table>>,
+    number: u64,
+    _span: Option<Span>,
+}
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        self.0.borrow_mut().entries.remove(&self.1);
+        self.table.borrow_mut().entries.remove(&self.number);
     }
 }
 
 impl Waits {
-    pub(crate) fn new(host: &Host) -> Self {
-        Self { host: host.clone(), table: Rc::default() }
+    pub fn new(host: &Host) -> Self {
+        Self { host: host.clone(), table: Rc::default(), ring: Ring::new(host) }
     }
 
     pub fn begin(&self, cause: Cause, ino: Option<Ino>) -> Waiting {
+        self.begin_at(cause, ino, self.host.now())
+    }
+
+    pub fn begin_at(&self, cause: Cause, ino: Option<Ino>, now: Time) -> Waiting {
         let mut table = self.table.borrow_mut();
         table.issued += 1;
         let number = table.issued;
-        table.entries.insert(number, (cause, ino, self.host.now()));
-        Waiting(self.table.clone(), number)
+        table.entries.insert(number, (cause, ino, now));
+        // The ring has the other two as the recall or the request that they are part of.
+        let kind = match cause {
+            Cause::Reader(_) => Some("await reader"),
+            Cause::Changer(_) => Some("await changer"),
+            Cause::Caller(_) => Some("await caller"),
+            Cause::Kernel | Cause::Answer(_) => None,
+        };
+        let details = || Details { ino, thread: cause.culprit(), ..Details::default() };
+        let _span = kind.map(|kind| self.ring.begin(kind, details(), now));
+        Waiting { table: self.table.clone(), number, _span }
     }
 
     pub fn list(&self, GetWaits { ino }: GetWaits) -> Vec<Wait> {

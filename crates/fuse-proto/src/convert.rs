@@ -4,12 +4,18 @@ use std::time::Duration;
 
 use baton_wire::{
     Errno,
-    fs::{Attr, Caller, Kind, Lock, LockFamily, LockMode, SetAttr, SetTime, Timestamp},
+    fs::{
+        Attr, Caller, Kind, Lock, LockFamily, LockMode, NewInode, RenameMode, SetAttr, SetTime,
+        Timestamp,
+    },
 };
 use bytes::Bytes;
 use zerocopy::IntoBytes;
 
-use crate::abi::{self, flag, set};
+use crate::{
+    abi::{self, flag, set},
+    request::Request,
+};
 
 /// Programs size their buffers by this, and a call may cost a request.
 const FILE_BLOCK_SIZE: u32 = 128 * 1024;
@@ -110,6 +116,10 @@ pub fn xattr_names(xattrs: &[(Bytes, Bytes)], caller: Caller) -> Vec<u8> {
     shown.flat_map(|(name, _)| name.iter().copied().chain([0])).collect()
 }
 
+pub fn xattr(xattrs: &[(Bytes, Bytes)], name: &[u8], room: u32) -> Result<Vec<u8>, Errno> {
+    within(xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?.1.to_vec(), room)
+}
+
 /// A caller with no room is asking how much it needs.
 pub fn within(bytes: Vec<u8>, room: u32) -> Result<Vec<u8>, Errno> {
     match room as usize {
@@ -117,6 +127,44 @@ pub fn within(bytes: Vec<u8>, room: u32) -> Result<Vec<u8>, Errno> {
         room if room < bytes.len() => Err(Errno::RANGE),
         _ => Ok(bytes),
     }
+}
+
+pub fn new_inode(request: &Request, mode: u32, umask: u32) -> Result<NewInode, Errno> {
+    Ok(NewInode {
+        kind: kind(mode)?,
+        mode: permissions(mode),
+        umask: permissions(umask),
+        rdev: 0,
+        target: Bytes::new(),
+        caller: request.caller,
+    })
+}
+
+pub fn new_symlink(request: &Request, target: Bytes) -> Result<NewInode, Errno> {
+    Ok(NewInode { target, ..new_inode(request, libc::S_IFLNK | 0o777, 0)? })
+}
+
+pub fn new_node(request: &Request, args: &abi::MknodIn) -> Result<NewInode, Errno> {
+    Ok(NewInode { rdev: args.rdev, ..new_inode(request, args.mode, args.umask)? })
+}
+
+pub fn rename_mode(args: &abi::Rename2In) -> Result<RenameMode, Errno> {
+    match args.flags {
+        0 => Ok(RenameMode::Replace),
+        libc::RENAME_NOREPLACE => Ok(RenameMode::NoReplace),
+        libc::RENAME_EXCHANGE => Ok(RenameMode::Exchange),
+        _ => Err(Errno::INVAL),
+    }
+}
+
+/// Whether an `fallocate` erases its range, and whether it grows the file.
+pub fn allocation(args: &abi::FallocateIn) -> Result<(bool, bool), Errno> {
+    let erases = match args.mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
+        0 => false,
+        libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => true,
+        _ => return Err(Errno::NOTSUP),
+    };
+    Ok((erases, args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0))
 }
 
 pub fn set_attr(args: &abi::SetAttrIn) -> SetAttr {

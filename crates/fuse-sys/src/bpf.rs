@@ -30,6 +30,9 @@ const MAP_LOOKUP_BATCH: i32 = 24;
 const NO_PREALLOC: u32 = 1;
 const ONLY_IF_PRESENT: u64 = 2;
 
+/// The kernel lets only a program under a licence like its own read its memory.
+pub const LICENCE: &CStr = c"Dual MIT/GPL";
+
 /// Room for the end of the verifier's account of a program that it has refused.
 const LOG_LEN: usize = 4096;
 
@@ -171,9 +174,9 @@ impl Program {
         })
     }
 
-    /// For a tracepoint. The kernel lets only a program under a licence like its own read its memory.
+    /// For a tracepoint.
     pub fn tracing(code: Assembler) -> io::Result<Self> {
-        Self::load(ProgramKind::RawTracepoint, code, c"Dual MIT/GPL")
+        Self::load(ProgramKind::RawTracepoint, code, LICENCE)
     }
 
     /// It runs at that tracepoint until the last copy of the descriptor is closed.

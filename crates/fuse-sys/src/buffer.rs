@@ -45,12 +45,11 @@ impl Target {
 }
 
 /// Copies these bytes of a buffer, in pieces that a `WRITE` could have. `None` if the thread could not read them all.
-pub fn fetch(thread: u32, source: Target, bytes: Range<u64>) -> Option<Vec<Vec<u8>>> {
-    let parts = parts_of(thread, source)?;
+pub fn fetch(thread: u32, parts: &[Range<u64>], bytes: Range<u64>) -> Option<Vec<Vec<u8>>> {
     let piece = |start: u64| {
         let mut piece = vec![0_u8; MAX_WRITE.min((bytes.end - start) as usize)];
         let ours = libc::iovec { iov_base: piece.as_mut_ptr().cast(), iov_len: piece.len() };
-        let theirs: Vec<_> = (within(&parts, start..start + piece.len() as u64).into_iter())
+        let theirs: Vec<_> = (within(parts, start..start + piece.len() as u64).into_iter())
             .map(|it| libc::iovec { iov_base: it.start as _, iov_len: (it.end - it.start) as _ })
             .collect();
         // SAFETY: it writes only into the piece. Unlike `/proc/PID/mem`, it heeds the pages' protection.
@@ -82,9 +81,13 @@ pub struct Submitted {
 }
 
 impl Batch {
-    /// Nothing says which of several calls a request is for.
-    pub fn only_write(self, thread: u32) -> Option<(Write, Target)> {
-        let call = self.calls(thread)?.pop().filter(|it| it.is_write && self.count == 1)?;
+    /// The call that has its `struct iocb` at this address, or else the batch's only one, if that writes.
+    pub fn write_at(self, thread: u32, block: Option<u64>) -> Option<(Write, Target)> {
+        let call = match block {
+            Some(block) => Submitted::at(&Memory::of(thread)?, thread, block),
+            None => (self.count == 1).then(|| self.calls(thread)?.pop())?,
+        };
+        let call = call.filter(|it| it.is_write)?;
         let length = match call.target {
             Target::One { len, .. } => Length::Bytes(len),
             Target::Vector { count, .. } => Length::Buffers(count),
@@ -95,25 +98,26 @@ impl Batch {
     /// One that cannot be read is not under way: it has ended, or will fail.
     pub fn calls(self, thread: u32) -> Option<Vec<Submitted>> {
         let memory = Memory::of(thread)?;
-        let call = |pointer| {
-            let [_, flags, kind, address, count, offset] = memory.words(pointer, 6)?[..] else {
-                return None;
-            };
-            let target = match kind as u16 {
-                AIO_READ | AIO_WRITE => Target::One { address, len: count },
-                AIO_READ_VECTOR | AIO_WRITE_VECTOR => Target::Vector { address, count },
-                _ => return None,
-            };
-            let is_write = matches!(kind as u16, AIO_WRITE | AIO_WRITE_VECTOR);
-            let (descriptor, flags) = ((kind >> 32) as u32, (flags >> 32) as i32);
-            Some(Submitted { thread, descriptor, target, offset, is_write, flags })
-        };
-        let pointers = memory.words(self.address, self.count.min(SUBMITTED_MAX))?;
-        Some(pointers.into_iter().filter_map(call).collect())
+        let blocks = memory.words(self.address, self.count.min(SUBMITTED_MAX))?;
+        Some(blocks.into_iter().filter_map(|it| Submitted::at(&memory, thread, it)).collect())
     }
 }
 
 impl Submitted {
+    fn at(memory: &Memory, thread: u32, block: u64) -> Option<Self> {
+        let [_, flags, kind, address, count, offset] = memory.words(block, 6)?[..] else {
+            return None;
+        };
+        let target = match kind as u16 {
+            AIO_READ | AIO_WRITE => Target::One { address, len: count },
+            AIO_READ_VECTOR | AIO_WRITE_VECTOR => Target::Vector { address, count },
+            _ => return None,
+        };
+        let is_write = matches!(kind as u16, AIO_WRITE | AIO_WRITE_VECTOR);
+        let (descriptor, flags) = ((kind >> 32) as u32, (flags >> 32) as i32);
+        Some(Self { thread, descriptor, target, offset, is_write, flags })
+    }
+
     /// The addresses that it has for these bytes of the file.
     pub fn parts_for(&self, offset: u64, len: u64) -> Vec<Range<u64>> {
         let Some(before) = offset.checked_sub(self.offset) else { return Vec::new() };
@@ -125,21 +129,22 @@ impl Submitted {
     }
 }
 
-struct Memory(File);
+pub(crate) struct Memory(File);
 
 impl Memory {
-    fn of(thread: u32) -> Option<Self> {
+    pub fn of(thread: u32) -> Option<Self> {
         crate::shortage::outwait(|| File::open(format!("/proc/{thread}/mem"))).ok().map(Self)
     }
 
-    fn words(&self, address: u64, count: u64) -> Option<Vec<u64>> {
+    pub fn words(&self, address: u64, count: u64) -> Option<Vec<u64>> {
         let mut bytes = vec![0; (count * WORD) as usize];
         self.0.read_exact_at(&mut bytes, address).ok()?;
         Some(bytes.as_chunks().0.iter().map(|it| u64::from_ne_bytes(*it)).collect())
     }
 }
 
-fn parts_of(thread: u32, target: Target) -> Option<Vec<Range<u64>>> {
+/// The addresses of a buffer.
+pub fn parts_of(thread: u32, target: Target) -> Option<Vec<Range<u64>>> {
     let words = match target {
         Target::One { address, len } => vec![address, len],
         Target::Vector { address, count } if count <= libc::UIO_MAXIOV as u64 => {

@@ -11,7 +11,7 @@ use std::{os::fd::RawFd, time::Duration};
 use baton_host::Host;
 
 use crate::{
-    buffer::{Batch, Target},
+    buffer::{Batch, Memory, Target},
     caller,
 };
 
@@ -131,8 +131,17 @@ impl Call {
             Self(libc::SYS_openat, [_, _, flags, ..]) => Some(flags as i32),
             #[cfg(target_arch = "x86_64")]
             Self(libc::SYS_open, [_, flags, ..]) => Some(flags as i32),
+            #[cfg(target_arch = "x86_64")]
+            Self(libc::SYS_creat, _) => Some(libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC),
             _ => None,
         }
+    }
+
+    /// An `openat2` has its flags and mode in the thread's memory. This gives the `openat` that has the same.
+    pub fn with_plain_open(self, thread: u32) -> Option<Self> {
+        let Self(libc::SYS_openat2, [dir, path, how, ..]) = self else { return Some(self) };
+        let how = Memory::of(thread)?.words(how, 2)?;
+        Some(Self(libc::SYS_openat, [dir, path, how[0], how[1], 0, 0]))
     }
 
     /// The descriptor through which the call sets a lock or a time.
@@ -181,8 +190,7 @@ impl Call {
 /// out of any call.
 pub async fn is_plain_write(host: &Host, thread: u32) -> bool {
     let writes = |call: Call| call.as_write().is_some() || call.as_batch().is_some();
-    // That function is called through a table, so it exists.
-    Call::of(host, thread).await.is_some_and(writes) && !caller::is_within(thread, " io_write+")
+    Call::of(host, thread).await.is_some_and(writes) && !caller::is_in_ring_write(thread)
 }
 
 /// Whether the sleeping thread's `SETATTR` began as a request to change attributes, and not inside

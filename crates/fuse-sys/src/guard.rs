@@ -63,7 +63,7 @@ impl Guard {
             let mut event: libc::sigevent = mem::zeroed();
             event.sigev_notify = libc::SIGEV_THREAD_ID;
             event.sigev_signo = signal;
-            event.sigev_notify_thread_id = libc::gettid();
+            event.sigev_notify_thread_id = rustix::thread::gettid().as_raw_nonzero().get();
             check(libc::timer_create(libc::CLOCK_BOOTTIME, &mut event, &mut timer))?;
         }
         Ok(Self { timer, deadline: Cell::default() })

@@ -43,14 +43,6 @@ const HELPER_OPTIONS: &str = "default_permissions,fsname=baton";
 /// The most mounts of ours that are removed from one path.
 const STACKED_MAX: usize = 16;
 
-/// How to mount.
-#[derive(Clone, Copy)]
-pub struct Manner {
-    pub restrictions: Restrictions,
-    /// The tree may be attached from [below the root](root).
-    pub may_descend: bool,
-}
-
 /// The path as the mount table shows it.
 pub fn resolve(path: &Path) -> io::Result<PathBuf> {
     // Unlike `canonicalize`, this asks nothing of what is mounted there.
@@ -64,15 +56,13 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
 /// need a [`Sleeve`] to replace one at all.
 pub fn mount(
     path: &Path,
-    manner: Manner,
+    restrictions: Restrictions,
     must_stay: impl Fn(u32) -> bool,
 ) -> io::Result<(Device, Features)> {
     match Sleeve::of(path) {
-        _ if geteuid().is_root() => mount_directly(path, manner, must_stay),
-        Some(sleeve) => {
-            begin(sleeve.mount(|path| mount_by_helper(path, TYPE, manner.restrictions))?)
-        }
-        None => begin(mount_by_helper(path, TYPE, manner.restrictions)?),
+        _ if geteuid().is_root() => mount_directly(path, restrictions, must_stay),
+        Some(sleeve) => begin(sleeve.mount(|path| mount_by_helper(path, TYPE, restrictions))?),
+        None => begin(mount_by_helper(path, TYPE, restrictions)?),
     }
 }
 
@@ -94,6 +84,13 @@ pub fn mount_snapshots(path: &Path, restrictions: Restrictions) -> io::Result<De
     }
     let mount = if geteuid().is_root() { mount_on_top } else { mount_by_helper };
     nonblocking(mount(path, SNAPSHOTS_TYPE, restrictions.and_read_only())?)
+}
+
+/// Mounts for the NFS server, in place of any mount of ours at this resolved path. Only root can.
+pub fn mount_export(path: &Path, restrictions: Restrictions) -> io::Result<Device> {
+    unmount(path)?;
+    let device = nonblocking(mount_on_top(path, TYPE, restrictions)?)?;
+    init::answer_for_export(&device).map(|()| device)
 }
 
 pub fn has_snapshots(path: &Path) -> io::Result<bool> {
@@ -121,7 +118,7 @@ fn begin(device: OwnedFd) -> io::Result<(Device, Features)> {
 
 fn mount_directly(
     path: &Path,
-    manner: Manner,
+    restrictions: Restrictions,
     must_stay: impl Fn(u32) -> bool,
 ) -> io::Result<(Device, Features)> {
     // The last dead mount stays until the new one is there, so no call finds the bare directory.
@@ -129,17 +126,17 @@ fn mount_directly(
     for (at, _) in dead.iter().enumerate().take_while(|(_, dead)| !must_stay(**dead)) {
         if at + 1 < dead.len() {
             detach(path)?;
-        } else if let Ok(mounted) = mount_beneath(path, manner) {
+        } else if let Ok(mounted) = mount_beneath(path, restrictions) {
             return detach(path).map(|()| mounted);
         }
     }
-    mount_in_steps(path, manner, MoveMountFlags::empty()).or_else(|error| {
-        if manner.restrictions.is_read_only() {
+    mount_in_steps(path, restrictions, MoveMountFlags::empty()).or_else(|error| {
+        if restrictions.is_read_only() {
             let cause = format!("cannot mount at {}: {error}", path.display());
             return Err(io::Error::new(error.kind(), cause));
         }
         // A seccomp filter may know only the old call.
-        begin(mount_on_top(path, TYPE, manner.restrictions)?)
+        begin(mount_on_top(path, TYPE, restrictions)?)
     })
 }
 
@@ -165,21 +162,28 @@ pub(crate) fn mount_on_top(
 }
 
 /// Slips a mount under the topmost one. Linux can do that since 6.5.
-fn mount_beneath(path: &Path, manner: Manner) -> io::Result<(Device, Features)> {
-    mount_in_steps(path, manner, MoveMountFlags::MOVE_MOUNT_BENEATH)
+fn mount_beneath(path: &Path, restrictions: Restrictions) -> io::Result<(Device, Features)> {
+    mount_in_steps(path, restrictions, MoveMountFlags::MOVE_MOUNT_BENEATH)
 }
 
 /// Unlike `mount`, this can make the mount read-only and not its file system, on which no lease could
 /// then be [broken](crate::file_leases).
 fn mount_in_steps(
     path: &Path,
-    Manner { restrictions, may_descend }: Manner,
+    restrictions: Restrictions,
     place: MoveMountFlags,
 ) -> io::Result<(Device, Features)> {
     let (device, mount) = mount_nowhere(TYPE, restrictions)?;
     let (device, features) = begin(device)?;
-    let mount = if may_descend { root::descend(&device, mount)? } else { mount };
+    let mount = root::descend(&device, mount)?;
     attach(mount, path, place).map(|()| (device, features))
+}
+
+/// Makes a mount that is attached nowhere, and ends it once it has been looked at. Only root can.
+pub fn try_out<T>(look: impl FnOnce(&Device, Features) -> T) -> io::Result<T> {
+    let (device, _mount) = mount_nowhere(TYPE, Restrictions::default())?;
+    // The device goes first, so that the unmount waits for no answer.
+    begin(device).map(|(device, features)| look(&device, features))
 }
 
 /// Gives the device, and a mount that is in no place yet.

@@ -28,6 +28,10 @@ impl Watched {
         self.thread.get().is_none_or(|it| caller::state(*it) == Some(caller::State::Runnable))
     }
 
+    pub fn waits_to_look_up(&self) -> bool {
+        self.thread.get().is_some_and(|it| stack::waits_to_look_up(*it))
+    }
+
     /// Otherwise it needs only a processor, or an answer of ours.
     pub fn waits_for_lock(&self) -> bool {
         self.thread.get().map_or_else(|| self.threads.is_full(), |it| stack::waits_for_lock(*it))

@@ -295,6 +295,18 @@ pub fn waits_for_lock(thread: u32) -> bool {
         && !caller::read(thread, "stack").is_some_and(|it| it.contains(" request_wait_answer"))
 }
 
+/// Whether a thread of ours has found no dentry for a name, and is asleep until it can share the directory's lock.
+pub fn waits_to_look_up(thread: u32) -> bool {
+    let is_there = |stack: String| {
+        let top = stack.lines().find(|frame| !frame.contains(" rwsem_")).unwrap_or_default();
+        // The first may have been inlined into the second, which sleeps nowhere else.
+        [" lookup_slow+", " walk_component+"].iter().any(|function| top.contains(function))
+    };
+    state(thread) == Some('D')
+        && caller::read(thread, "stack").is_some_and(is_there)
+        && state(thread) == Some('D')
+}
+
 fn is_in_step(stack: &str) -> bool {
     let signs = [" link_path_walk", " path_lookupat", " path_openat", " lookup_one", "chdir+"];
     signs.iter().any(|it| stack.contains(it))

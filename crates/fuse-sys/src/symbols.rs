@@ -48,6 +48,20 @@ fn check(symbols: &str) -> Result<(), String> {
     }
 }
 
+/// Gives a stack whose functions have the names that [`vet`] has accepted them by, as `fuse_lookup` for
+/// `fuse_lookup.llvm.123`. Otherwise such a kernel would pass, and every look for that function would miss.
+pub fn with_plain_names(stack: String) -> String {
+    if !stack.contains('.') {
+        return stack;
+    }
+    let frames =
+        stack.split_inclusive('\n').flat_map(|frame| match (frame.find('.'), frame.find('+')) {
+            (Some(suffix), Some(offset)) if suffix < offset => [&frame[..suffix], &frame[offset..]],
+            _ => [frame, ""],
+        });
+    frames.collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -58,5 +72,17 @@ mod tests {
         assert_eq!(check(&symbols.replace("link_path_walk", "link_path_walk.part.0")), Ok(()));
         let refusal = check(&symbols.replace("fuse_lookup", "fuse_lookup_name")).unwrap_err();
         assert!(refusal.contains("`fuse_lookup`"));
+    }
+
+    #[test]
+    fn a_function_that_is_accepted_with_a_suffix_is_found_in_a_stack() {
+        let stack =
+            |names: [&str; 3]| names.map(|it| format!("[<0>] {it}+0x1c/0x40 [fuse]\n")).concat();
+        let shown =
+            stack(["fuse_lookup.llvm.123", "walk_component", "link_path_walk.part.0.constprop.0"]);
+        assert_eq!(
+            with_plain_names(shown),
+            stack(["fuse_lookup", "walk_component", "link_path_walk"])
+        );
     }
 }

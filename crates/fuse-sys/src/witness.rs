@@ -17,8 +17,10 @@
 
 mod appends;
 mod flush_state;
+mod page_cache;
 mod paths;
 mod programs;
+mod submissions;
 mod write_backs;
 
 use std::{
@@ -33,7 +35,14 @@ use baton_wire::Ino;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use self::programs::{Author, Layout};
-pub use self::{appends::Appends, flush_state::FlushState, paths::Paths, write_backs::WriteBacks};
+pub use self::{
+    appends::Appends,
+    flush_state::FlushState,
+    page_cache::PageCache,
+    paths::Paths,
+    submissions::{RingWrite, Submissions},
+    write_backs::WriteBacks,
+};
 use crate::{
     bpf::{Btf, Map, MapKind, Program},
     device::Device,

@@ -44,9 +44,11 @@ const STANDS_AT_LEAST: Duration = Duration::from_millis(25);
 const WRITES_PATIENCE: Duration = Duration::from_secs(1);
 /// And after this the holder is replaced.
 const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
+/// A fault does wait, for this many times [`OPEN_FOR`], which gives a second holder its turn. A pause of ours counts once.
+const FAULTS_TRIES: usize = 60;
 /// A holder that takes this long may be waiting until there are fewer dirty pages.
 const THROTTLED_AFTER: Duration = Duration::from_millis(20);
-/// No barrier goes up while programs could dirty more pages than this under one of the [`limits`].
+/// No barrier goes up while programs could dirty more pages than this, and one of their [`limits`] is near.
 const STRANDED_MAX: usize = 4 << 20;
 
 pub struct Barriers {
@@ -54,6 +56,8 @@ pub struct Barriers {
     caches: Rc<Caches>,
     holder: Arc<Holder>,
     limits: Limits,
+    /// We are doing the work of the flusher, which is waiting for us.
+    is_standing_in: Cell<bool>,
     /// Only a trial node lacks it.
     pub flush_state: OnceCell<Arc<FlushState>>,
     /// The outcome of the holder's trial. If false, no barrier goes up, and so no write is buffered.
@@ -94,6 +98,7 @@ impl Barriers {
             client,
             caches,
             limits,
+            is_standing_in: Cell::default(),
             holder: Arc::default(),
             flush_state: OnceCell::new(),
             does_trip: Cell::default(),
@@ -125,8 +130,9 @@ impl Barriers {
         !is_unsettled || Box::pin(self.cover()).await
     }
 
-    /// The same for whatever will be stored into the pages that are filled while the result lives.
-    pub async fn cover_pages(self: &Rc<Self>) -> Filling {
+    /// The same for whatever will be stored into the pages that are filled while the result lives. A store cannot be
+    /// committed instead, so with no barrier they must not be filled.
+    pub async fn cover_pages(self: &Rc<Self>) -> Result<Filling, Errno> {
         let filling = Filling(self.fillings.clone());
         if self.may_strand_pages().await && self.limits.was_found() {
             // One that waits for a stuck file must not slow every fault down.
@@ -134,16 +140,27 @@ impl Barriers {
                 let have_gone = self.changed.until(|| self.open_files.get() == 0);
                 let _ = self.caches.host.timeout(WRITES_PATIENCE, have_gone).await;
             }
-        } else {
-            self.put_up().await;
+            return Ok(filling);
         }
-        filling
+        for _ in 0..FAULTS_TRIES {
+            if self.put_up().await || self.does_trip.get() == Some(false) {
+                return Ok(filling);
+            }
+            let is_up = self.changed.until(|| self.is_open_one(|it| it.is_up));
+            let _ = self.caches.host.timeout(OPEN_FOR, is_up).await;
+        }
+        tracing::warn!("EIO: no barrier goes up, so `syncfs` would miss a store into this page");
+        Err(Errno::IO)
     }
 
     /// Call it regularly, for pages that were filled when no barrier could go up.
     pub fn review(self: &Rc<Self>) {
         if self.must_stand() {
             self.ensure_begun();
+        } else if self.limits.was_found() {
+            // The job may have given memory back, which the next review will see.
+            let barriers = self.clone();
+            self.caches.host.spawn(async move { _ = barriers.may_strand_pages().await });
         }
     }
 
@@ -188,12 +205,15 @@ impl Barriers {
         self.losses_told.get() == self.client.losses().0
     }
 
-    /// Whether the holder has taken so long that pages must be cleaned for it, and not just saved.
+    /// Whether pages must be cleaned, and not just saved: for a holder that has taken long, or for a job near its limit.
     pub fn is_throttled(&self) -> bool {
-        self.is_open_one(|it| !it.is_up && self.caches.host.now() - it.begun > WRITES_PATIENCE / 2)
+        self.is_standing_in.get()
+            || self.is_open_one(|it| {
+                !it.is_up && self.caches.host.now() - it.begun > WRITES_PATIENCE / 2
+            })
     }
 
-    /// For a wind-down. True once there is neither a barrier nor a holder.
+    /// For a wind-down that has left no page to store into. True once there is neither a barrier nor a holder.
     pub fn dismiss(&self) -> bool {
         if let Some(open) = self.open.borrow_mut().as_mut() {
             open.is_in_the_way = true;
@@ -204,7 +224,10 @@ impl Barriers {
 
     async fn may_strand_pages(&self) -> bool {
         self.caches.may_dirty_over(STRANDED_MAX)
-            && Box::pin(self.limits.may_apply(&self.caches.host)).await
+            && Box::pin(
+                self.limits.may_be_near(&self.caches.host, self.caches.all_storable_bytes()),
+            )
+            .await
     }
 
     fn must_stand(&self) -> bool {
@@ -269,7 +292,8 @@ impl Barriers {
         }
         self.changed.until(|| self.closed.borrow().is_none()).await;
         self.closed.swap(&self.open);
-        let saved = self.await_saves().await;
+        let saved = race(self.await_saves(), self.stand_in_for_flusher()).await.into_inner();
+        self.is_standing_in.set(false);
         let (losses, cause) = self.client.losses();
         let has_lost = self.losses_told.get() < losses
             || self.is_closed_one(|it| it.must_fail) && !self.is_crash_told.get();
@@ -326,13 +350,9 @@ impl Barriers {
     /// kernel would keep the failure for a later one.
     async fn await_saves(self: &Rc<Self>) -> Result<(), Errno> {
         loop {
-            let is_tripped = self.is_closed_one(Barrier::is_tripped);
-            let mut is_relieved = true;
-            if is_tripped {
-                // A `syncfs` that began before the next barrier was up relies on this one.
-                if self.must_stand() && !self.is_closed_one(|it| it.is_in_the_way) {
-                    is_relieved = self.put_up().await;
-                }
+            // Pages may have been filled until it closed. A `syncfs` that began before the next was up relies on this one.
+            let is_relieved = !self.must_stand() || self.put_up().await;
+            if self.is_closed_one(Barrier::is_tripped) {
                 self.client.write_back_all().await;
             }
             let saved = match self.client.await_commits().await {
@@ -344,6 +364,18 @@ impl Barriers {
                 return saved;
             }
             self.caches.host.sleep(OPEN_FOR).await;
+        }
+    }
+
+    /// A job may come near its limit while the flusher waits for the closed barrier, which an outage can keep up for long.
+    async fn stand_in_for_flusher<T>(&self) -> T {
+        self.changed.until(|| self.is_closed_one(Barrier::is_tripped)).await;
+        loop {
+            self.caches.host.sleep(THROTTLED_AFTER).await;
+            self.is_standing_in.set(self.may_strand_pages().await && self.limits.was_found());
+            if self.is_standing_in.get() {
+                self.client.write_back_all().await;
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Keeping the mount through a crash of the daemon.
 //!
 //! A daemon that crashes leaves no handover. So it keeps a *ledger* in the memory that it shares
-//! with its supervisor: which ids and handles the kernel has, and which files have something to
+//! with its supervisor: which ids, handles and lasting absences the kernel has, and which files have something to
 //! lose. From that the supervisor makes a handover that assumes the worst of everything else. The
 //! session is not passed on, since nobody knows which of its changes were made.
 
@@ -11,8 +11,8 @@ use std::{io, os::fd::OwnedFd};
 
 use baton_client::{Handle, OpenHandle, Stake};
 use baton_fuse_coherence::{
-    self, OpenFile,
-    shared::ledger::{Entry, Pages},
+    self,
+    shared::ledger::{Entry, Pages, absences_in},
 };
 use baton_fuse_proto::request;
 use baton_fuse_sys::{
@@ -64,7 +64,7 @@ pub fn salvage(
     }
     let has_lost_locks = stakes.iter().any(|(_, stake)| *stake == Stake::Locks);
 
-    let (mut files, mut handles) = (Map::<u64, OpenFile>::default(), Vec::new());
+    let (mut files, mut handles) = (Map::default(), Vec::new());
     for entry in &entries {
         if let Entry::Handle { handle, ino, file, .. } = *entry {
             let access = file.flags().access();
@@ -81,7 +81,7 @@ pub fn salvage(
                 has_failed,
                 has_lost_lock,
             });
-            files.insert(handle, file);
+            files.insert(handle, (&file).into());
         }
     }
     let callers = requests.iter().filter_map(|it| Some(request::decode(it)?.0.pid)).collect();
@@ -102,9 +102,8 @@ pub fn salvage(
         _ => None,
     };
     let forfeits = Map::from_iter(entries.iter().filter_map(told));
-    let absences = pages.absences.places();
     Ok(Some(Handover {
-        features,
+        features: features.into(),
         caches: baton_fuse_coherence::Handover::after_crash(
             door,
             &entries,
@@ -114,21 +113,17 @@ pub fn salvage(
         ),
         handles: ops::Handover {
             files,
-            listings: Listings::after_crash(unused_number),
+            listings: (&Listings::after_crash(unused_number)).into(),
             lock_ranges: Map::default(),
+            notices: Vec::new(),
         },
         client: baton_client::Handover::after_crash(handles, &stakes, &forfeits, unused_number),
         requests,
         is_after_crash: true,
-        level: if !forfeits.is_empty() {
-            baton_wire::token::Forfeits::LEVEL
-        } else if late_callers.is_empty() && absences.is_empty() {
-            baton_wire::Level::FIRST
-        } else {
-            baton_wire::Level(7)
-        },
+        // The daemon may have known a higher one, but any successor reads this.
+        level: baton_wire::Level::SERVED,
         late_callers,
-        absences,
+        absences: absences_in(&entries),
         snapshots: None,
     }))
 }

@@ -22,6 +22,7 @@ use baton_fuse_sys::{
     init::Features,
     mount,
     processes::{self, FileId},
+    restrictions::Restrictions,
 };
 use baton_host::Set;
 pub use claim::Claim;
@@ -75,7 +76,11 @@ pub fn end(path: &Path) -> io::Result<()> {
 }
 
 /// Mounts in place of the dead mounts at this path, or on top of those that must stay.
-pub fn replace(path: &Path, owner: Owner, manner: mount::Manner) -> io::Result<(Device, Features)> {
+pub fn replace(
+    path: &Path,
+    owner: Owner,
+    restrictions: Restrictions,
+) -> io::Result<(Device, Features)> {
     end(path)?;
     for dead in DeadMount::detached(&mount::connections_at(path)?, owner) {
         end_pages(dead, ())?;
@@ -84,7 +89,7 @@ pub fn replace(path: &Path, owner: Owner, manner: mount::Manner) -> io::Result<(
         }
     }
     let signed = Estate::signed_by(owner);
-    let mounted = mount::mount(path, manner, |dead| {
+    let mounted = mount::mount(path, restrictions, |dead| {
         let locks = DeadLocks::of(DeadMount::attached(dead));
         // Only the end of the file system shows that an unseen holder has gone, so it must not stay.
         if locks.has_unseen_holder() && signed.iter().any(|it| it.0 == dead) {

@@ -98,12 +98,22 @@ impl Debts {
         self.record.iter_mut().for_each(|record| record.remove(ino));
     }
 
-    /// For whoever ends a dead daemon's mount. The next daemon may have the record open already, so no slot is freed.
-    pub fn note_clean(&self, ino: Ino) {
+    /// For whoever ends a dead daemon's mount, and has met a write-back of the file.
+    pub fn note_stores(&self, ino: Ino) {
+        self.settle_stores(ino, Debt::ToSyncfsToo);
+    }
+
+    /// The same once all of its pages have been purged.
+    pub fn note_no_more_stores(&self, ino: Ino) {
+        self.settle_stores(ino, Debt::Void);
+    }
+
+    /// The next daemon may have the record open already, so no slot is freed.
+    fn settle_stores(&self, ino: Ino, to: Debt) {
         if let Some(record) = &self.record
             && let Some(slot) = record.slots.get(&ino)
         {
-            let (debt, [from, to]) = (&record.slot(*slot).debt, [Debt::ForStores, Debt::Void]);
+            let (debt, from) = (&record.slot(*slot).debt, Debt::ForStores);
             let _others_stand = debt.compare_exchange(from as u64, to as u64, SeqCst, SeqCst);
         }
     }

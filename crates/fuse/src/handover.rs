@@ -2,12 +2,15 @@
 //!
 //! The kernel goes on using the ids and handles that it was given. Lifetimes need not be passed on,
 //! because the old daemon has taken them all back.
+//!
+//! No live struct is serialized. Each crate's part has [frozen] types of its own.
+
+pub mod frozen;
 
 use std::io;
 
 use baton_fuse_proto::request::Node;
-use baton_fuse_sys::init::Features;
-use baton_wire::{Level, Since, WIRE_VERSION, decode, encode, fs::Name};
+use baton_wire::{Level, Unserved, WIRE_VERSION, decode, encode, fs::Name};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_reflection::{
@@ -28,7 +31,7 @@ pub fn format(level: Level) -> u32 {
     layout::<Handover>(level)
 }
 
-fn layout<T: DeserializeOwned>(level: Level) -> u32 {
+pub fn layout<T: DeserializeOwned>(level: Level) -> u32 {
     let mut tracer = Tracer::new(TracerConfig::default());
     level.scope(|| tracer.trace_simple_type::<T>()).expect("a test traces these same types");
     let mut registry = tracer.registry_unchecked();
@@ -60,22 +63,19 @@ fn drop_unread_in(variant: &mut VariantFormat) {
 #[derive(Serialize, Deserialize)]
 pub struct Handover {
     /// `INIT` comes only once.
-    pub features: Features,
+    pub features: frozen::Features,
     pub caches: baton_fuse_coherence::Handover,
     pub handles: ops::Handover,
     pub client: baton_client::Handover,
     /// Requests that were read and not answered, as the kernel wrote them, in order.
     pub requests: Vec<Bytes>,
     pub is_after_crash: bool,
-    /// All this is written at that. It is the cluster's, unless there was a crash.
+    /// All this is written at that. The cluster's is the same, or after a crash perhaps higher.
     pub level: Level,
     /// The threads that are yet to act on a crashed daemon's reply, and the directories of its names.
-    #[serde(with = "Since::<7>")]
     pub late_callers: Vec<(u32, Node)>,
-    /// The lasting absences that a crashed daemon could not take back.
-    #[serde(with = "Since::<7>")]
+    /// The negative dentries with no end to their lifetime that a crashed daemon has left in the kernel.
     pub absences: Vec<(Node, Name)>,
-    #[serde(with = "Since::<8>")]
     pub snapshots: Option<crate::snapshots::Handover>,
 }
 
@@ -90,6 +90,14 @@ impl Handover {
         let body = bytes.get(encode(&(theirs, wire)).len()..).unwrap_or_default();
         let (level, _) = Level::split(body)
             .map_err(|it| io::Error::other(format!("the last daemon left a handover in {it}")))?;
+        if level < Level::SERVED {
+            // A crashed daemon's supervisor of release 0.3.1 writes the lowest level that will do.
+            return Err(io::Error::other(format!(
+                "the last daemon left a handover in format {level}. If it has crashed, start the \
+                 node again once the old release is standing in. Otherwise {}",
+                Unserved(level)
+            )));
+        }
         let ours = format(level);
         if (theirs, wire) != (ours, WIRE_VERSION) {
             return Err(io::Error::other(format!(
@@ -109,16 +117,20 @@ mod tests {
     #[test]
     fn another_format_is_refused_by_name() {
         let other = !format(Level::NEWEST);
-        let error = Handover::decode(&encode(&(other, WIRE_VERSION, "anything")));
-        let expected = format!("left handover format {other}");
-        assert!(error.is_err_and(|error| error.to_string().contains(&expected)));
+        for (level, expected) in [
+            (Level::NEWEST, format!("left handover format {other}")),
+            (Level(7), "the cluster is at format level 7".into()),
+        ] {
+            let error =
+                Handover::decode(&level.encode_onto(encode(&(other, WIRE_VERSION)), "anything"));
+            assert!(error.is_err_and(|error| error.to_string().contains(&expected)));
+        }
     }
 
     #[test]
     fn the_handover_format_of_a_released_level_never_changes() {
         let why = "no mount could be reloaded from or to that release; see docs/formats.md";
-        assert_eq!(format(Level(6)), 1_827_266_708, "{why}");
-        assert_eq!(format(Level(7)), 2_046_590_755, "{why}");
+        assert_eq!(format(Level(8)), 3_782_697_715, "{why}");
     }
 
     #[test]

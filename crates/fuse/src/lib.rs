@@ -14,6 +14,8 @@
 //! - `dead_mounts` deals with the programs that still use a mount which no daemon has taken over.
 //! - `debts` tells the next mount which files have lost writes with this one.
 //! - `snapshots` is a second, read-only mount, which needs no coherence.
+//! - `export` is the mount that an NFS gateway has in place of all that.
+//! - `probes` tries what all that needs of the kernel.
 //! - `supervisor` is a second process, which shuts the gate and drops mapped pages when this one goes
 //!   silent, and keeps the mount between two daemons.
 //!
@@ -25,21 +27,21 @@ mod dead_mounts;
 mod deadline;
 mod debts;
 mod descent;
+mod export;
 mod follow;
 mod handover;
 mod life;
 mod link;
 mod ops;
+mod probes;
 mod session;
 mod snapshots;
 mod supervisor;
 
 pub use barrier::holder::{HOLDER_COMMAND, hold_barriers};
-pub use baton_fuse_coherence::shared::{
-    SENTRY_COMMAND, Supervisor, kept::Kept, watch::dismiss_sentry,
-};
+pub use baton_fuse_coherence::shared::{SENTRY_COMMAND, Supervisor, kept::Kept};
 pub use baton_fuse_sys::{
-    mount::{abort, unmount},
+    mount::{abort, unmount, unmount_snapshots},
     power::{BRAKE_COMMAND, delay_suspends},
     remains::abort_remains,
     restrictions::Restrictions,
@@ -47,8 +49,10 @@ pub use baton_fuse_sys::{
     sleeve::SLEEVE_EXTENSION,
 };
 pub use deadline::ask_for_time;
+pub use export::{Export, KEEPER_COMMAND, keep_export};
 pub use handover::format as handover_format;
 pub use life::{Options, Order, serve, vet_mount};
 pub use ops::{ORIGIN, WARMING, WARMING_LASTS, stores_xattr};
+pub use probes::{Outcome, Probe, probe_kernel};
 pub use snapshots::SnapshotMount;
 pub use supervisor::{is_kept, stand_sentry, supervise};

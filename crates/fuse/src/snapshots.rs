@@ -1,7 +1,7 @@
 //! A read-only mount of one snapshot, or of a directory of them all.
 //!
-//! Nothing in a snapshot changes, so the kernel may keep all that it is given, and none of the live
-//! tree's coherence is needed. It checks permissions itself, by the owners, modes and lists of the time.
+//! Nothing in a snapshot changes, so the kernel may keep all that it is given until the snapshot is deleted,
+//! and none of the live tree's tokens are needed. It checks permissions itself, by the owners, modes and lists of the time.
 
 mod deletions;
 mod nodes;

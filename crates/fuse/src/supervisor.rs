@@ -5,7 +5,8 @@
 //! shared memory, the end of its window and the files that are open. Just before the window
 //! ends the supervisor shuts the [gate](baton_fuse_sys::gate), so that no file seems to end early. As it
 //! ends it drops their pages, and the next touch waits for the daemon. It drops all attributes too, so
-//! that the kernel discards the replies that callers have yet to act on.
+//! that the kernel discards the replies that callers have yet to act on. It also ends the purges that the
+//! daemon has begun for a notice and not finished by the end of that window, though another has followed.
 //!
 //! When the daemon has gone, the supervisor holds the connection, so calls wait. If the daemon left a
 //! handover, or a ledger to make one from, both go to its successor. Otherwise the connection is aborted,
@@ -15,6 +16,7 @@ mod alarm;
 mod appenders;
 mod ending;
 mod purger;
+mod report;
 mod sentry;
 mod succession;
 mod warden;
@@ -59,8 +61,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub const LEAD: Duration = Duration::from_millis(100);
 
 /// The body of the supervisor process. Call it before starting any thread. `stand_in` runs a
-/// daemon that is known to work, in case the intended successor does not.
-pub fn supervise(stand_in: Command) -> io::Result<()> {
+/// daemon that is known to work, in case the intended successor does not. `reporter` tells the council of
+/// a crash, given the session's incarnation as one more argument.
+pub fn supervise(stand_in: Command, reporter: Command) -> io::Result<()> {
     let stranger = |_| io::Error::other("only a BatonFS node can start its supervisor");
     let mut warden = Warden::default();
     warden.keep(Kept::receive(io::stdin()).map_err(stranger)?);
@@ -74,7 +77,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     // Opened first: if the daemon is still our parent afterwards, this is the right process.
     let process =
         Pid::from_raw(daemon as i32).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
-    let alarm = Alarm::new(daemon.into())?;
+    let alarm = Alarm::new(table)?;
     let purger = Purger::new(device.clone());
     succession::accept_offer(&mut warden.kept)?;
     table.is_accepted.store(true.into(), SeqCst);
@@ -107,10 +110,14 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
             .is_ok()
     {
         warden.fail_its_waiters(table);
+        if matches!(shared.handover(), Ok(None)) && warden.is_shut() {
+            report::report_crash(table, &device, &purger, reporter, ready_at);
+        }
         thread::sleep(ready_at - now());
         if let Some(successor) =
             listening.pass_on(&device, is_in_place, (&handover, &warden.kept), stand_in)
         {
+            table.is_sentry_relieved.store(true.into(), SeqCst);
             table.is_spent.store(true.into(), SeqCst);
             // The successor does nothing until we hang up, and its own supervisor will want the name.
             drop((keeper, successor));
@@ -126,6 +133,7 @@ fn mountpoint() -> PathBuf {
     std::env::var_os(MOUNTPOINT_VARIABLE).unwrap_or_default().into()
 }
 
+/// If a supervisor is killed in the middle of this, the sentry does all of it again.
 fn end_mount(
     table: &'static Table,
     device: &Arc<Device>,
@@ -142,6 +150,7 @@ fn end_mount(
         }
         mount::abort_connection(&mountpoint(), connection)?;
     }
+    table.is_sentry_relieved.store(true.into(), SeqCst);
     Ok(())
 }
 
@@ -161,13 +170,13 @@ fn watch_over(
         // In this order, since the daemon tells of a doubt before the window that follows it.
         let heard_until = Time(table.heard_until.load(SeqCst));
         let sure_until = table.doubts_due().map_or(heard_until, |due| due.min(heard_until));
+        let purges_due = table.purges_due().unwrap_or(heard_until);
         let now = now();
         let is_sure = now + LEAD < sure_until;
         let next_look = if is_sure { sure_until - LEAD } else { now + LOOK_EVERY };
         // Before any work, so that a stop in the middle of that is ended too.
-        let ends =
-            [sure_until, heard_until - LEAD, heard_until].into_iter().filter(|end| *end > now);
-        alarm.set(ends.fold(next_look, Time::min));
+        let ends = [sure_until, purges_due, heard_until - LEAD, heard_until];
+        alarm.set(ends.into_iter().filter(|end| *end > now).fold(next_look, Time::min));
         if table.has_sentry_shut_gate.swap(0, SeqCst) != 0 {
             warden.set_open(false);
             warden.allow_exemptions(table, 0);
@@ -179,9 +188,12 @@ fn watch_over(
         table.is_gate_open.store(warden.is_open().into(), SeqCst);
         let has_just_lapsed =
             heard_until <= now && purged_for.replace(heard_until) != Some(heard_until);
+        let overdue = table.overdue_files(now);
         if has_just_lapsed {
             purger.purge(table.read_files());
             purged_at = now;
+        } else if !overdue.is_empty() {
+            purger.purge(overdue.into_iter());
         } else if heard_until <= now && now - purged_at >= REPEAT_EVERY {
             purger.purge_again(table.read_files());
             purged_at = now;

@@ -18,6 +18,9 @@ pub struct Packet {
     pub bulk: Bytes,
 }
 
+/// A packet that any thread may send by calling this. If it is dropped instead, the packet is never sent.
+pub type Prepared = Box<dyn FnOnce() + Send>;
+
 #[derive(Debug)]
 pub enum NetEvent {
     /// `from.node` is authenticated.

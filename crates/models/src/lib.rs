@@ -5,6 +5,7 @@
 //! each is needed and that the model can fail. Before you take a shortcut in the real protocol,
 //! take it here: `cargo test -p baton-models -- --nocapture` prints a way to go wrong.
 
+pub mod fences;
 pub mod lifetimes;
 pub mod pages;
 pub mod probation;

@@ -93,6 +93,10 @@ pub enum Rule {
     OthersSettleFirst,
     /// And only when the old leader's last confirmation has lapsed.
     OutlastConfirmations,
+    /// A supervisor reports a crash only when the kernel has dropped the value.
+    ReportAfterKernel,
+    /// And only when the daemon has gone.
+    ReportOnlyTheDead,
 }
 
 /// What may happen in a run, each at most once.
@@ -102,8 +106,10 @@ pub enum Fault {
     Revocation,
     NewShardLeader,
     NewCouncilLeader,
-    /// The writer's session expires.
+    /// The writer's session expires: by silence, or on an operator's word.
     Expiry,
+    /// The caching mount's daemon dies, and its supervisor tells the council.
+    Crash,
 }
 
 pub struct Tokens {
@@ -227,7 +233,11 @@ impl Model for Tokens {
                 "the change is made and cached, with every fault",
                 |model: &Self, state: &State| {
                     let happened = |fault: &Fault| state.council.has_had(*fault);
-                    state.cached(model.caching) == Some(true) && model.faults.iter().all(happened)
+                    let is_changed = match model.suffers(Fault::Crash) {
+                        true => state.new_was_seen,
+                        false => state.cached(model.caching) == Some(true),
+                    };
+                    is_changed && model.faults.iter().all(happened)
                 },
             ),
             Property::sometimes(

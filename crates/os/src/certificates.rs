@@ -5,9 +5,9 @@
 //! fixed date, so a wrong wall clock cannot cut a node off.
 
 use std::{
-    fs::{self, DirBuilder, OpenOptions},
+    fs::{self, OpenOptions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -223,7 +223,7 @@ fn ensure_missing<'a>(
 fn save_secrets(dir: &Path, files: &[(&str, &str)]) -> Result<(), CertificateError> {
     ensure_missing(dir, files.iter().map(|(name, _)| *name))?;
     let save = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        crate::disk::create_private_dir(dir)?;
         for (name, text) in files {
             let mut options = OpenOptions::new();
             options.write(true).create_new(true).mode(0o600);
@@ -249,6 +249,15 @@ mod tests {
             let identity = Identity { node: NodeId(node), rights };
             assert_eq!(authority.issue(identity).unwrap().identity().unwrap(), identity);
         }
+    }
+
+    #[test]
+    fn only_the_last_of_the_missing_directories_is_private() {
+        let top = tempfile::tempdir().unwrap();
+        let mode = |name: &str| fs::metadata(top.path().join(name)).unwrap().mode() & 0o755;
+        fs::create_dir(top.path().join("plain")).unwrap();
+        Authority::generate().unwrap().save(&top.path().join("baton/conf")).unwrap();
+        assert_eq!([mode("baton"), mode("baton/conf")], [mode("plain"), 0o700]);
     }
 
     #[test]

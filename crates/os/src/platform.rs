@@ -3,22 +3,31 @@
 use std::{
     cell::Cell,
     hash::{BuildHasher, RandomState},
+    io,
     rc::Rc,
     sync::Arc,
     time::Duration,
 };
 
-use baton_host::{ClusterLevel, Disk, NetEvent, Packet, Platform, Time};
+use baton_host::{ClusterLevel, Disk, NetEvent, Packet, Platform, Prepared, Time};
 use baton_wire::{Address, NodeId, Role, fs::Timestamp, transient::Forgotten};
 use futures::future::LocalBoxFuture;
 
-use crate::{clock, machine::thread_name, net::Switch, pool::Pool, vigil::Vigil};
+use crate::{
+    clock,
+    machine::thread_name,
+    net::Switch,
+    pool::Pool,
+    timers::{self, Timers},
+    vigil::Vigil,
+};
 
 pub(crate) struct OsPlatform {
     switch: Rc<Switch>,
     disk: Arc<dyn Disk>,
     level: ClusterLevel,
     pool: Arc<Pool>,
+    timers: Rc<Timers>,
     vigil: Rc<Vigil>,
     random_key: RandomState,
     draws: Cell<u64>,
@@ -34,10 +43,11 @@ fn disk_threads(role: Role) -> usize {
 }
 
 impl OsPlatform {
-    pub(crate) fn new(switch: Rc<Switch>, disk: Arc<dyn Disk>) -> Self {
+    pub(crate) fn new(switch: Rc<Switch>, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let role = switch.address().role;
         let pool = Pool::new(format!("{}-disk", thread_name(role)), disk_threads(role));
-        Self {
+        Ok(Self {
+            timers: Timers::start()?,
             switch,
             disk,
             level: ClusterLevel::default(),
@@ -45,7 +55,7 @@ impl OsPlatform {
             vigil: Rc::default(),
             random_key: RandomState::new(),
             draws: Cell::new(0),
-        }
+        })
     }
 }
 
@@ -66,6 +76,11 @@ impl Platform for OsPlatform {
         clock::wall_clock()
     }
 
+    fn cpu_time(&self) -> Duration {
+        let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        used.try_into().unwrap_or_default()
+    }
+
     /// A keyed hash of a counter, with a key from the kernel.
     fn random(&self) -> u64 {
         self.random_key.hash_one(self.draws.replace(self.draws.get() + 1))
@@ -76,7 +91,10 @@ impl Platform for OsPlatform {
     }
 
     fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()> {
-        clock::sleep_until(time)
+        match time - clock::now() {
+            left if left >= timers::LONG => self.timers.sleep(left),
+            _ => clock::sleep_until(time),
+        }
     }
 
     fn stay_awake(&self, time: Duration) {
@@ -110,6 +128,10 @@ impl Platform for OsPlatform {
 
     fn send(&self, to: Address, packet: Packet) {
         self.switch.send(to, packet);
+    }
+
+    fn prepare_send(&self, to: Address, packet: Packet) -> Prepared {
+        self.switch.prepare_send(to, packet)
     }
 
     fn on_net_event(&self, receiver: Box<dyn Fn(NetEvent)>) {

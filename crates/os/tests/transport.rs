@@ -117,6 +117,41 @@ fn packets_of_every_size_arrive_whole() {
 }
 
 #[test]
+fn another_thread_can_send_a_prepared_packet_while_the_roles_own_is_held_up() {
+    let authority = Authority::generate().unwrap();
+    let (receiver, (arrived, arrivals)) = (machine(&authority, 0, Rights::Storage), channel());
+    let (address, _port) = listen(&receiver);
+    let _store = receiver.spawn(Role::Store, async move |host| {
+        let ready = arrived.clone();
+        host.on_net_event(Box::new(move |event| {
+            if let NetEvent::Packet { packet, .. } = event {
+                arrived.send(packet.head[0]).unwrap();
+            }
+        }));
+        ready.send(0).unwrap();
+        pending::<()>().await
+    });
+    assert_eq!(arrivals.recv_timeout(PATIENT), Ok(0));
+    let sent = machine(&authority, 1, Rights::Storage).run(Role::Shard, async |host| {
+        host.introduce(SERVER, &address.to_string());
+        let prepare = |byte| {
+            let packet = Packet { head: vec![byte].into(), ..Packet::default() };
+            host.prepare_send(Address { node: SERVER, role: Role::Store }, packet)
+        };
+        // With no connection yet, it takes the role's thread to dial.
+        host.run_blocking(prepare(1));
+        let (first, arrivals) =
+            host.blocking(move || (arrivals.recv_timeout(PATIENT), arrivals)).await;
+        assert_eq!(first, Ok(1));
+
+        drop(prepare(2));
+        host.run_blocking(prepare(3));
+        assert_eq!(arrivals.recv_timeout(PATIENT), Ok(3));
+    });
+    sent.unwrap();
+}
+
+#[test]
 fn roles_of_one_node_need_no_connection() {
     let (_, server) = cluster();
     let from = server.echo_from(&server.machine, Role::Mount);

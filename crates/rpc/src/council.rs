@@ -14,10 +14,12 @@ use baton_wire::{
     timing::HOLD,
 };
 
-use crate::Rpc;
+use crate::{CallError, Rpc};
 
 /// A leader says that it is working after [`HOLD`], so silence for this long means trouble.
 const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(300));
+/// For a call that has a direct way to fall back on.
+const SHORT_ATTEMPT: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(25);
 /// How long a node that failed to answer is reached through others, before it is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
@@ -112,6 +114,11 @@ impl CouncilLink {
         self.0.last_leader.get()
     }
 
+    /// Whom the next call would ask, if directly.
+    pub fn presumed_leader(&self) -> Option<NodeId> {
+        if let Some(Route::Direct(node)) = self.0.route.get() { Some(node) } else { None }
+    }
+
     /// Repeats the request until a leader answers, however long that takes.
     pub async fn call<C: Call<Reply = Led<T>>, T>(&self, request: &C) -> T {
         loop {
@@ -152,16 +159,31 @@ impl CouncilLink {
         None
     }
 
+    /// Has this seat pass the request on, whichever way leads to the leader. It does not pause after a failure.
+    pub async fn attempt_through<C: Call<Reply = Led<T>>, T>(
+        &self,
+        seat: NodeId,
+        request: &C,
+    ) -> Option<T> {
+        self.relay(seat, request, SHORT_ATTEMPT).await.ok()??.ok()
+    }
+
+    async fn relay<C: Call>(
+        &self,
+        seat: NodeId,
+        request: &C,
+        timeout: Duration,
+    ) -> Result<Option<C::Reply>, CallError> {
+        let request = self.0.rpc.host().level().get().encode(request).into();
+        let reply = self.0.rpc.call(seat, &Relay { method: C::METHOD, request }, timeout).await?;
+        Ok(reply.and_then(|bytes| Level::decode(&bytes).ok()))
+    }
+
     async fn send<C: Call>(&self, route: Route, request: &C) -> Option<C::Reply> {
         let rpc = &self.0.rpc;
         let (node, reply) = match route {
             Route::Direct(node) => (node, rpc.call(node, request, ATTEMPT).await.map(Some)),
-            Route::Through { seat, .. } => {
-                let request = rpc.host().level().get().encode(request).into();
-                let relay = Relay { method: C::METHOD, request };
-                let reply = rpc.call(seat, &relay, ATTEMPT).await;
-                (seat, reply.map(|bytes| Level::decode(&bytes?).ok()))
-            }
+            Route::Through { seat, .. } => (seat, self.relay(seat, request, ATTEMPT).await),
         };
         let mut failures = self.0.failures.borrow_mut();
         let detour = if failures.remove(&node).is_some() { DETOUR } else { FIRST_DETOUR };

@@ -8,8 +8,8 @@ use std::{
 
 use baton_host::{Host, Signal, Time};
 use baton_wire::{
-    NodeId, ShardId,
-    council::WatchMap,
+    Address, NodeId, Role, ShardId,
+    council::{Nudge, WatchMap},
     map::{ClusterMap, MapUpdate, News, Standing},
     timing::{CUT_OFF, HOLD},
 };
@@ -29,14 +29,16 @@ struct Watch {
     map: RefCell<ClusterMap>,
     heard: Cell<Option<Time>>,
     first_new_shard: Cell<Option<ShardId>>,
+    /// The last version that the agent has been asked to fetch.
+    fetching: Cell<u64>,
     changed: Signal,
 }
 
 impl MapWatch {
     /// An empty map, for a role that hears from the council itself and calls [`Self::update`].
     pub fn new(rpc: Rpc, council: CouncilLink) -> Self {
-        let (map, heard, first_new_shard, changed) = Default::default();
-        Self(Rc::new(Watch { rpc, council, map, heard, first_new_shard, changed }))
+        let (map, heard, first_new_shard, fetching, changed) = Default::default();
+        Self(Rc::new(Watch { rpc, council, map, heard, first_new_shard, fetching, changed }))
     }
 
     /// Follows this node's agent. It returns with the first map, which is to say once the council
@@ -51,7 +53,9 @@ impl MapWatch {
     /// Has the role drop every request that this map's limits forbid its sender.
     pub fn enforce_limits(&self) {
         let map = self.clone();
-        self.0.rpc.screen(move |from, method| map.get().lets_send(from, method));
+        // A machine that is shut out may still look at itself.
+        let own = Address { node: self.0.rpc.host().node(), role: Role::Onlooker };
+        self.0.rpc.screen(move |from, method| from == own || map.get().lets_send(from, method));
     }
 
     /// Do not hold this across an await.
@@ -72,6 +76,19 @@ impl MapWatch {
         &self.0.changed
     }
 
+    /// Waits for a map that is known to exist. The council may have nudged nobody for it, so the agent is told not
+    /// to wait for its next report.
+    pub async fn fetch_until(&self, is_enough: impl Fn(&ClusterMap) -> bool) {
+        while !is_enough(&self.get()) {
+            let version = self.get().version + 1;
+            if self.0.fetching.replace(version) != version {
+                let agent = Address { node: self.0.rpc.host().node(), role: Role::Council };
+                self.0.rpc.cast(agent, &Nudge { version });
+            }
+            self.0.changed.wait().await;
+        }
+    }
+
     /// Notes that the council answered something sent at this time.
     pub fn heard_at(&self, sent: Time) {
         self.0.heard.set(self.0.heard.get().max(Some(sent)));
@@ -80,6 +97,11 @@ impl MapWatch {
     /// Whether the agent has said that the shard was made after this node had started.
     pub fn is_new(&self, shard: ShardId) -> bool {
         self.0.first_new_shard.get().is_some_and(|first| shard >= first)
+    }
+
+    /// The map has all that the council had decided by then.
+    pub fn last_heard(&self) -> Option<Time> {
+        self.0.heard.get()
     }
 
     /// Whether the map has all that the council had decided by then.
@@ -121,6 +143,10 @@ impl MapWatch {
     pub async fn explain_wait(self, seeds: Vec<Seed>) {
         let has_map = || self.0.changed.until(|| self.get().version > 0);
         while self.0.rpc.host().timeout(EXPLAIN_EVERY, has_map()).await.is_err() {
+            // The council has answered, and the mount has said why it waits all the same.
+            if self.0.council.last_leader().is_some() {
+                continue;
+            }
             let asked = Vec::from_iter(seeds.iter().map(|seed| seed.1.as_str())).join(", ");
             tracing::info!(
                 "waiting for the cluster, whose council cannot be reached through {asked}. If those \

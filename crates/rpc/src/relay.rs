@@ -1,9 +1,9 @@
 //! A way round a cut link: another node's shard role makes the call for it.
 //!
-//! Once a peer has been silent, each call goes to it both directly and through a relay, until the
+//! Once a peer has been silent or late, each call goes to it both directly and through a relay, until the
 //! direct one is answered first. Any call may arrive twice in any case.
 
-use std::{cell::RefCell, pin::pin, time::Duration};
+use std::{cell::RefCell, future::pending, pin::pin, time::Duration};
 
 use baton_host::{Either, Map, race};
 use baton_wire::{Address, Call, NodeId, Role, ShardId, shard::VIA, timing::HOLD};
@@ -13,6 +13,9 @@ use crate::{MapWatch, Rpc};
 
 /// Whoever is called answers within [`HOLD`], so silence for this long means that it is not there.
 const ATTEMPT: Duration = HOLD.saturating_mul(2);
+
+/// A call that is this late is repeated through a relay, while it is still waited for.
+const HEDGE_AFTER: Duration = HOLD.saturating_add(Duration::from_millis(20));
 
 /// Asks a shard role to make this call, and to pass back the reply if one comes.
 #[derive(Serialize, Deserialize)]
@@ -74,10 +77,25 @@ impl Routes {
             self.relays.borrow_mut().remove(&peer);
             Some(reply)
         };
-        let relayed = async {
+        let relayed = async || {
             let relay = *self.relays.borrow().get(&peer)?;
             self.rpc.call(relay, &Via { node, request: request.clone() }, ATTEMPT).await.ok()?
         };
+        let is_relayed = self.relays.borrow().contains_key(&peer);
+        let hedge = async {
+            if !is_relayed {
+                self.rpc.host().sleep(HEDGE_AFTER).await;
+                if !self.map.get().is_slow(node) {
+                    self.expect_cut(peer);
+                    if let Some(reply) = Box::pin(relayed()).await {
+                        return Some(reply);
+                    }
+                }
+            }
+            pending().await
+        };
+        let direct = async { race(direct, hedge).await.into_inner() };
+        let relayed = async { if is_relayed { relayed().await } else { None } };
         let (mut direct, mut relayed) = (pin!(direct), pin!(relayed));
         let reply = match race(&mut direct, &mut relayed).await {
             Either::Left(None) => relayed.await,

@@ -27,7 +27,8 @@ pub use role::run;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The most read tokens that one shard's leader has out at a time.
+    /// The read tokens that one shard's leader has room for, with one holder each. A further holder takes
+    /// a fifth as much.
     pub tokens: usize,
     /// The most extents that one entry removes for a write, a truncation or a hole, which bounds how long
     /// it holds up the shard.

@@ -20,7 +20,7 @@ use baton_consensus::Groups;
 use baton_host::{Map, Set, Space, Time};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
-    Address, Level, NodeId, Role, ShardId,
+    Address, NodeId, Role, ShardId,
     map::{ClusterMap, Seats, VOTERS},
 };
 
@@ -109,8 +109,13 @@ impl Room {
             let floor = reserve / 2;
             // A hollow replica has made room on the disk, but is of no use to its group.
             let is_cramped = free < reserve || groups.has_hollow();
-            let is_needed = is_cramped && self.is_needed(free < floor);
-            let room = baton_consensus::Room { free, floor, ballast, is_needed, is_tight };
+            let room = baton_consensus::Room { free, floor, ballast, is_needed: false, is_tight };
+            let is_spent = free + ballast < room.working_space();
+            let counts = |word: Cramped| {
+                word.is_needed && (groups.is_starved() || is_spent && !word.is_exhausted)
+            };
+            let is_needed = is_cramped && self.is_needed(free < floor, counts);
+            let room = baton_consensus::Room { is_needed, ..room };
             groups.set_room(room);
             if groups.is_starved() && !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(free, "No space left on device: the shards go on without this node");
@@ -119,9 +124,7 @@ impl Room {
             if !is_cramped {
                 self.cramped.borrow_mut().remove(&host.node());
             } else {
-                let is_exhausted = is_needed
-                    && host.level().get() >= Level(8)
-                    && free + ballast < room.working_space();
+                let is_exhausted = is_needed && is_spent;
                 let word = Cramped { is_needed, is_exhausted };
                 let is_news = self.word_of(host.node()) != Some(word);
                 self.note(host.node(), word);
@@ -152,11 +155,15 @@ impl Room {
 
     /// Whether one of this node's groups has no majority of other members with room. Silent nodes
     /// mostly come back, so they are counted until half of the reserve has gone.
-    fn is_needed(&self, is_desperate: bool) -> bool {
+    ///
+    /// A node that is starved, or has only its working space left, may be behind by more than it has. So it also counts
+    /// those that are needed, if they pass `counts`: they go on following, and already keep the shards from growing.
+    fn is_needed(&self, is_desperate: bool, counts: impl Fn(Cramped) -> bool) -> bool {
         let (map, me) = (self.map.get(), self.rpc.host().node());
         let is_silent = |node| map.nodes.get(&node).is_none_or(|info| info.silent);
         let has_room = |&node: &NodeId| {
-            node != me && self.word_of(node).is_none() && !(is_desperate && is_silent(node))
+            let follows = self.word_of(node).is_none_or(&counts);
+            node != me && follows && !(is_desperate && is_silent(node))
         };
         groups_of(me, &map).any(|seats| members(seats).filter(has_room).count() < MAJORITY)
     }

@@ -42,6 +42,7 @@ pub fn check(history: &History, expectations: &[Expectation]) -> Vec<Violation> 
         ("intact bytes", files::bytes_are_intact(history)),
         ("atomic names", names::are_linearizable(history)),
         ("coherent files", files::are_linearizable(history)),
+        ("shared locks", files::stay_unchanged_under_shared_locks(history)),
         ("durable frames", frames::are_durable_and_whole(history)),
         ("open files", frames::stay_readable_while_open(history)),
         ("availability", liveness::calls_succeed_in_time(&calls, expectations)),

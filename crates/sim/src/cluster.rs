@@ -104,7 +104,11 @@ impl Cluster {
 
     /// Node `i` is in `racks[i]`.
     pub fn found(seed: u64, racks: Vec<String>, tuning: Tuning) -> Self {
-        let world = World::new(seed);
+        Self::found_in(World::new(seed), seed, racks, tuning)
+    }
+
+    /// The same in a world that has been prepared, such as with older releases.
+    pub fn found_in(world: World, seed: u64, racks: Vec<String>, tuning: Tuning) -> Self {
         let founder = |(node, rack)| Founder { node, endpoint: endpoint(node), rack };
         let founders: Vec<_> = (0..).map(NodeId).zip(racks.clone()).map(founder).collect();
         for Founder { node, .. } in &founders {
@@ -146,7 +150,8 @@ impl Cluster {
     /// Starts a new storage node in this rack, or with `None` a workstation.
     pub fn add(&self, rack: Option<String>) -> NodeId {
         let lasting = self.nodes.borrow().keys().filter(|node| !node.is_transient()).count();
-        let node = NodeId(lasting as u32);
+        let skipped = if lasting as u32 >= OPERATOR.0 { DARKROOM.0 + 1 - OPERATOR.0 } else { 0 };
+        let node = NodeId(lasting as u32 + skipped);
         if self.needs_invitations.get() {
             let (council, invite) =
                 (self.council.clone(), Invite { node, endpoint: endpoint(node) });
@@ -463,7 +468,7 @@ impl Tuning {
             (config.tokens, config.cut_max) = (40, 1);
             let log = &mut config.consensus;
             (log.checkpoint_bytes, log.catch_up_bytes, log.piece_bytes) = (100_000, 20_000, 4000);
-            log.checkpoint_every = Duration::from_secs(4);
+            (log.checkpoint_every, log.row_cache_bytes) = (Duration::from_secs(4), 200_000);
         }
         config
     }

@@ -106,6 +106,8 @@ pub struct History {
     pub roots: RefCell<Vec<Ino>>,
     pub files: RefCell<BTreeMap<Ino, Vec<FileEvent>>>,
     pub frames: RefCell<Vec<Event<FrameOp>>>,
+    /// Pairs of reads of the same bytes, each pair under one shared lock.
+    pub locked_reads: RefCell<Vec<Event<[Vec<u8>; 2]>>>,
     pub photos: RefCell<BTreeMap<u64, Photo>>,
     /// The size of each shared file's cells.
     pub units: RefCell<BTreeMap<Ino, usize>>,

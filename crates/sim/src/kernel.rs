@@ -44,9 +44,13 @@ struct State {
     /// If this is there, refreshes never end, and it counts them.
     stuck_refreshes: Option<Rc<Cell<usize>>>,
     are_recalls_stuck: bool,
+    needs_windows: bool,
     pushes_take: Duration,
     /// As by `O_PATH`.
     held: Vec<Ino>,
+    /// The sizes by which it places appends, for the files whose positions are being followed.
+    ends: BTreeMap<Ino, u64>,
+    refreshes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +83,10 @@ impl KernelCache {
         self.state.borrow_mut().pushes_take = by;
     }
 
+    pub fn keep_pages(&self) {
+        self.state.borrow_mut().needs_windows = true;
+    }
+
     pub fn stall_recalls(&self) {
         self.state.borrow_mut().are_recalls_stuck = true;
     }
@@ -105,6 +113,19 @@ impl KernelCache {
 
     pub fn learn_attr(&self, attr: Attr, until: Option<Time>) {
         self.state.borrow_mut().attrs.insert(attr.ino, (attr, until.unwrap_or_default()));
+    }
+
+    pub fn end(&self, ino: Ino) -> Option<u64> {
+        self.state.borrow().ends.get(&ino).copied()
+    }
+
+    pub fn refreshes(&self) -> u64 {
+        self.state.borrow().refreshes
+    }
+
+    pub fn raise_end(&self, ino: Ino, to: u64) {
+        let ends = &mut self.state.borrow_mut().ends;
+        ends.insert(ino, ends.get(&ino).map_or(to, |end| to.max(*end)));
     }
 
     pub fn drop_attr(&self, ino: Ino) {
@@ -198,8 +219,15 @@ impl baton_client::Kernel for KernelCache {
         Box::pin(std::future::ready(inos))
     }
 
-    /// There are no pages in this model.
-    fn refresh(&self, _: Ino) -> LocalBoxFuture<'static, Result<(), baton_wire::Errno>> {
+    fn raise_size(&self, attr: Attr) -> LocalBoxFuture<'static, bool> {
+        let end = self.end(attr.ino).inspect(|_| self.raise_end(attr.ino, attr.size));
+        Box::pin(std::future::ready(end.is_some()))
+    }
+
+    /// There are no pages in this model, and it does not fetch the size.
+    fn refresh(&self, ino: Ino) -> LocalBoxFuture<'static, Result<(), baton_wire::Errno>> {
+        self.state.borrow_mut().ends.remove(&ino);
+        self.state.borrow_mut().refreshes += 1;
         let Some(stuck) = self.state.borrow().stuck_refreshes.clone() else {
             return Box::pin(std::future::ready(Ok(())));
         };
@@ -227,6 +255,10 @@ impl baton_client::Kernel for KernelCache {
             Duration::ZERO => Box::pin(async {}),
             delay => Box::pin(self.host.sleep(delay)),
         }
+    }
+
+    fn has_open_files(&self) -> bool {
+        self.state.borrow().needs_windows
     }
 
     fn forget_all(&self, shard: Option<ShardId>) -> LocalBoxFuture<'static, ()> {

@@ -24,7 +24,7 @@ pub use mount::{DISCONNECTED, Mount, name};
 pub use photographer::{Picture, picture};
 pub use plan::{
     ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, DISASTERS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan,
-    STRAINS, TURMOILS, TURNOVERS, Trouble, UPGRADES, UPHEAVALS,
+    STARVATIONS, STRAINS, TURMOILS, TURNOVERS, Trouble, UPGRADES, UPHEAVALS,
 };
 pub use run::{Report, run};
 pub use workload::Job;

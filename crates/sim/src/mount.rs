@@ -144,6 +144,10 @@ impl Mount {
         self.daemon.borrow().clone()
     }
 
+    pub fn client(&self) -> Client {
+        self.daemon().client
+    }
+
     pub(crate) fn actor(&self) -> Actor {
         self.actor
     }
@@ -159,6 +163,11 @@ impl Mount {
     }
 
     /// From now on the kernel gives back no name or attribute before its lifetime has run out.
+    /// From now on it asks for windows even while it is slow, as a real mount does that has a file open.
+    pub fn keep_pages(&self) {
+        self.kernel.keep_pages();
+    }
+
     pub fn stall_recalls(&self) {
         self.kernel.stall_recalls();
     }
@@ -242,11 +251,22 @@ impl Mount {
     /// Makes a file and opens it for writing. Every other time, if it can, the daemon lets the
     /// kernel unlock the directory first, with no lifetime for the name.
     pub async fn create(&self, dir: Ino, name: &Name, tag: u32) -> Outcome<(Ino, Handle)> {
+        self.create_without(0, dir, name, tag).await
+    }
+
+    /// The same with this umask.
+    pub async fn create_without(
+        &self,
+        umask: u16,
+        dir: Ino,
+        name: &Name,
+        tag: u32,
+    ) -> Outcome<(Ino, Handle)> {
         let lock = Rc::new(Cell::new(Some(self.kernel.lock(dir).await)));
         let held = lock.clone();
         let made = self.request("create", (dir, name.clone()), async move |daemon, key| {
-            let (inode, access) =
-                (new_inode(Kind::File, tag), Access { read: false, write: true, sync: false });
+            let inode = NewInode { umask, ..new_inode(Kind::File, tag) };
+            let access = Access { read: false, write: true, sync: false };
             if tag % 2 == 1
                 && let Some(reserved) = daemon.client.reserve_file(dir)
             {
@@ -362,6 +382,33 @@ impl Mount {
         .await
     }
 
+    /// The same as `baton-fuse` serves `O_APPEND`. It also gives the offset that the kernel took, unless the model
+    /// does not know its size: before the first such call, and after a refresh that came with none.
+    pub async fn append_at_end(
+        &self,
+        ino: Ino,
+        handle: Handle,
+        data: Bytes,
+    ) -> Outcome<(u64, Option<u64>)> {
+        let (kernel, len) = (self.kernel.clone(), data.len() as u64);
+        self.modify("append", ino, len, async move |client| {
+            let (supposed, refreshes) = (kernel.end(ino), kernel.refreshes());
+            let offset = client.append(handle, data).await?;
+            if supposed != Some(offset) {
+                client.doubt_kernel(ino);
+            }
+            if client.has_appender_elsewhere(ino) {
+                client.sync_own(handle).await?;
+            }
+            let start = supposed.filter(|_| client.is_append_overtaken(ino)).unwrap_or(offset);
+            if kernel.refreshes() == refreshes {
+                kernel.raise_end(ino, start + len);
+            }
+            Ok((offset, supposed))
+        })
+        .await
+    }
+
     pub async fn punch(&self, ino: Ino, handle: Handle, from: u64, to: u64) -> Outcome<()> {
         self.modify("punch", ino, from..to, async move |client| {
             client.punch(handle, from, to).await
@@ -432,8 +479,10 @@ impl Mount {
     }
 
     pub async fn sync(&self, handle: Handle) -> Outcome<()> {
-        self.request("sync", handle.0, async move |daemon, _| daemon.client.sync(handle).await)
-            .await
+        self.request("sync", handle.0, async move |daemon, _| {
+            daemon.client.sync(handle, false).await
+        })
+        .await
     }
 
     /// Whether an append is refused if the kernel has taken this for the file's end.
@@ -464,11 +513,35 @@ impl Mount {
         outcome
     }
 
-    /// Waits for the lock until a signal comes, after `patience`.
+    /// Waits for the lock until a signal comes, after `patience`. With none, it does not queue, and no signal comes.
     pub async fn lock(&self, handle: Handle, lock: Lock, patience: Duration) -> Outcome<()> {
-        let signal = self.world.sleep(patience);
+        let wait = !patience.is_zero();
+        self.lock_until_signal(handle, lock, wait, wait.then_some(patience)).await
+    }
+
+    pub async fn lock_until_signal(
+        &self,
+        handle: Handle,
+        lock: Lock,
+        wait: bool,
+        signal_after: Option<Duration>,
+    ) -> Outcome<()> {
+        let timer = signal_after.map(|delay| self.world.sleep(delay));
+        let signal = async move {
+            match timer {
+                Some(timer) => timer.await,
+                None => std::future::pending().await,
+            }
+        };
         self.request("lock", (handle.0, lock.mode, lock.start), async move |daemon, _| {
-            daemon.client.lock(handle, lock, !patience.is_zero(), signal).await
+            daemon.client.lock(handle, lock, wait, signal).await
+        })
+        .await
+    }
+
+    pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Outcome<Option<Lock>> {
+        self.request("test lock", handle.0, async move |daemon, _| {
+            daemon.client.test_lock(handle, lock).await
         })
         .await
     }

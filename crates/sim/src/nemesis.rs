@@ -12,6 +12,7 @@ mod disks;
 mod mishaps;
 mod operators;
 mod releases;
+mod starvation;
 mod strain;
 mod syncs;
 mod turnover;
@@ -176,6 +177,10 @@ impl Nemesis {
             Trouble::Strain => Some(self.strain().await),
             Trouble::Chaos => {
                 self.chaos().await;
+                None
+            }
+            Trouble::Starvation => {
+                self.starvation().await;
                 None
             }
             Trouble::Upheaval | Trouble::Turmoil => {

@@ -64,6 +64,8 @@ pub enum Trouble {
     Disaster,
     /// Racks are uneven, nodes are in maintenance, and then nodes die or disks are slow. The others must carry on.
     Strain,
+    /// Daemons get very little of a CPU, beside other faults.
+    Starvation,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -92,6 +94,8 @@ pub const TURNOVERS: Range<u64> = 29_000_000_000..30_000_000_000;
 pub const DISASTERS: Range<u64> = 31_000_000_000..32_000_000_000;
 /// The seeds that stand for [`Trouble::Strain`].
 pub const STRAINS: Range<u64> = 37_000_000_000..38_000_000_000;
+/// The seeds that stand for [`Trouble::Starvation`].
+pub const STARVATIONS: Range<u64> = 64_000_000_000..65_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -113,6 +117,7 @@ impl Plan {
             _ if TURNOVERS.contains(&seed) => Trouble::Turnover,
             _ if DISASTERS.contains(&seed) => Trouble::Disaster,
             _ if STRAINS.contains(&seed) => Trouble::Strain,
+            _ if STARVATIONS.contains(&seed) => Trouble::Starvation,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -128,6 +133,7 @@ impl Plan {
         let slowness = match trouble {
             Trouble::Churn | Trouble::Absence | Trouble::Operation => 8,
             Trouble::Attrition | Trouble::BadSyncs | Trouble::Blackout | Trouble::Strain => 3,
+            Trouble::Starvation => 2,
             _ => 1,
         };
         // A disaster brings its own work, since it undoes what the usual checkers rely on.

@@ -1,10 +1,12 @@
 //! Programs that use the cluster and write down what happens. They judge nothing.
 
 mod attributes;
+mod copies;
 mod counters;
 mod files;
 mod frames;
 mod names;
+mod queries;
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
@@ -42,6 +44,10 @@ pub enum Job {
     Attributes,
     /// As [`Job::Names`], by a user whom `chmod` keeps shutting out. No seed draws it by itself.
     Rights,
+    /// New files whose times, group and mode are set before their `close`, while others look. Nor this.
+    Copies,
+    /// Runs of reads under shared locks, and now and then a write. Nor this.
+    Queries,
 }
 
 pub trait Workload {
@@ -71,6 +77,8 @@ impl Job {
             Self::Appends => Rc::new(files::Sharing::new(program, dir, true).await?),
             Self::Counters => Rc::new(counters::Counters::new(program, dir).await?),
             Self::Attributes => Rc::new(attributes::Attributes::new(program, dir).await?),
+            Self::Copies => Rc::new(copies::Copies::new(dir)),
+            Self::Queries => Rc::new(queries::Queries::new(program, dir).await?),
             Self::Frames => Rc::new(frames::Frames::new(program, dir).await?),
         })
     }

@@ -2,10 +2,11 @@
 
 use std::{ops::Range, rc::Rc};
 
+use baton_chunks::ReadError;
 use baton_host::Map;
 use baton_wire::{
     Errno,
-    fs::{CHUNK_MAX, Data, Extent, Piece},
+    fs::{Attr, CHUNK_MAX, Data, Extent, Piece},
     snapshot::{Part, Past},
 };
 use bytes::Bytes;
@@ -77,6 +78,37 @@ impl Reader {
         if wants_data { Err(Errno::NXIO) } else { Ok(hole) }
     }
 
+    /// All of a file's extents, in order.
+    pub async fn layout(&self, file: Frozen) -> Result<(Attr, Vec<Extent>), Errno> {
+        let Past { attr, mut extents, cut, mut next, .. } =
+            self.ask(file, Part::Content(0)).await?;
+        while let Some(from) = next {
+            let page = self.ask(file, Part::Content(from)).await?;
+            extents.extend(page.extents);
+            next = page.next;
+        }
+        for piece in cut.into_iter().chain([Piece::Hole(attr.size, u64::MAX)]) {
+            let (from, to, laid) = match piece {
+                Piece::Hole(from, to) => (from, to.max(from), None),
+                Piece::Data(extent) => (extent.offset, extent.end(), Some(extent)),
+            };
+            let covered = extents.partition_point(|it| it.end() <= from)
+                ..extents.partition_point(|it| it.offset < to);
+            let before = extents[covered.clone()].first().and_then(|it| it.clip(0, from));
+            let after = extents[covered.clone()].last().and_then(|it| it.clip(to, u64::MAX));
+            extents.splice(covered, [before, laid, after].into_iter().flatten());
+        }
+        Ok((attr, extents))
+    }
+
+    /// An extent's bytes, verified.
+    pub async fn bytes_of(&self, data: &Data) -> Result<Vec<Bytes>, ReadError> {
+        match *data {
+            Data::Inline(ref bytes) => Ok(vec![bytes.clone()]),
+            Data::Chunk { chunk, skip, len } => self.chunks.get(chunk, skip, len).await,
+        }
+    }
+
     /// The file's size, and at least those pieces that lie in the range. Later ones cover earlier ones.
     async fn pieces(&self, file: Frozen, range: Range<u64>) -> Result<(u64, Vec<Piece>), Errno> {
         let (mut from, mut pieces) = (first_page_for(range.start), Vec::new());
@@ -118,18 +150,14 @@ impl Reader {
         if let Some(Data::Chunk { chunk, skip, len }) = within(wanted.end, wanted.end + ahead) {
             self.chunks.prefetch(chunk, skip, len);
         }
-        match within(wanted.start, wanted.end) {
-            None => Ok(Vec::new()),
-            Some(Data::Inline(bytes)) => Ok(vec![bytes]),
-            Some(Data::Chunk { chunk, skip, len }) => match self.chunks.get(chunk, skip, len).await
-            {
-                Ok(parts) => Ok(parts),
-                Err(error) => {
-                    self.stat(file).await?;
-                    tracing::warn!(?file, ?chunk, "EIO: {error}");
-                    Err(Errno::IO)
-                }
-            },
+        let Some(data) = within(wanted.start, wanted.end) else { return Ok(Vec::new()) };
+        match self.bytes_of(&data).await {
+            Ok(parts) => Ok(parts),
+            Err(error) => {
+                self.stat(file).await?;
+                tracing::warn!(?file, ?data, "EIO: {error}");
+                Err(Errno::IO)
+            }
         }
     }
 }

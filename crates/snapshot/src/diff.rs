@@ -65,7 +65,8 @@ impl Reader {
         Ok(paths)
     }
 
-    async fn changed(&self, [old, new]: [u64; 2]) -> Result<Set<Ino>, Errno> {
+    /// The inodes that the first snapshot has, and that the second lacks or has otherwise.
+    pub async fn changed(&self, [old, new]: [u64; 2]) -> Result<Set<Ino>, Errno> {
         let changed = RefCell::new(Set::default());
         let list = async |(shard, from): (ShardId, Bytes)| {
             let page = self.ask_leader(shard, &ListChanged { shard, old, new, from }).await??;

@@ -6,7 +6,7 @@ mod restore;
 mod take;
 mod walk;
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, convert::Infallible, rc::Rc, time::Duration};
 
 use baton_chunks::Chunks;
 use baton_host::{Host, Map};
@@ -20,7 +20,7 @@ use baton_wire::{
     snapshot::{Child, Part, Past, ReadPast},
 };
 pub use diff::Listing;
-pub use restore::{NotRestored, Restored};
+pub use restore::{HIDDEN_PREFIX, NotRestored, Restored};
 pub use take::NotTaken;
 pub use walk::HAS_LOOP;
 
@@ -74,12 +74,18 @@ impl Reader {
         let reader = Self::new(rpc.clone(), map.clone(), Chunks::new(rpc, map, config));
         let follower = reader.clone();
         reader.host().spawn(async move {
-            loop {
-                follower.host().sleep(FETCH_MAP_EVERY).await;
-                follower.fetch_map().await;
-            }
+            follower.host().sleep(FETCH_MAP_EVERY).await;
+            match follower.follow_map(FETCH_MAP_EVERY).await {}
         });
         reader
+    }
+
+    /// Fetches the map now, and again after each pause. A command has no renewals that would bring it.
+    pub async fn follow_map(&self, pause: Duration) -> Infallible {
+        loop {
+            self.fetch_map().await;
+            self.host().sleep(pause).await;
+        }
     }
 
     /// A clone that remembers no extents.
@@ -133,7 +139,9 @@ impl Reader {
     }
 
     async fn fetch_map(&self) {
+        let sent = self.host().now();
         self.map.update(MapUpdate::whole(&*self.map.council().call(&GetMap).await));
+        self.map.heard_at(sent);
     }
 
     async fn ask_leader<C, T>(&self, shard: ShardId, request: &C) -> Result<T, Errno>

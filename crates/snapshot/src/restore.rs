@@ -19,7 +19,7 @@ use crate::{
     walk::{Descent, HAS_LOOP, walk},
 };
 
-const HIDDEN_PREFIX: &str = ".baton-restore-";
+pub const HIDDEN_PREFIX: &str = ".baton-restore-";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotRestored {
@@ -92,7 +92,7 @@ impl Reader {
         outcome.map(|()| restore.done.get()).map_err(|error| NotRestored::Unfinished(error, hidden))
     }
 
-    async fn find(&self, root: Frozen, path: &[Name]) -> Result<Option<Attr>, Errno> {
+    pub async fn find(&self, root: Frozen, path: &[Name]) -> Result<Option<Attr>, Errno> {
         let mut found = Some(self.stat(root).await?);
         for name in path {
             let Some(dir) = found.filter(|it| it.kind == Kind::Dir) else { return Ok(None) };

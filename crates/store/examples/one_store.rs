@@ -1,6 +1,7 @@
-//! Times one store on a real disk, with no network: `one_store EMPTY_DIRECTORY`.
+//! Times one store on a real disk, with no network: `one_store EMPTY_DIRECTORY [CHUNKS]`.
 //!
-//! It is the measure behind `journal/chunk-layout.md`.
+//! It is the measure behind `journal/decisions/design/chunk-layout.md`. Given a number, it instead stores that
+//! many tiny chunks, and shows the memory that they take. Run again, it times a start with them.
 
 use std::{
     cell::{Cell, RefCell},
@@ -32,14 +33,15 @@ const RUNS: [(u32, u64, usize); 6] =
     [(32, 500, 1), (32, 8000, 32), (256, 1000, 8), (1024, 150, 1), (1024, 400, 8), (4096, 100, 8)];
 
 fn main() -> Result<()> {
-    let dir = std::env::args().nth(1).context("usage: one_store EMPTY_DIRECTORY")?;
+    let dir = std::env::args().nth(1).context("usage: one_store EMPTY_DIRECTORY [CHUNKS]")?;
+    let count = std::env::args().nth(2).map(|it| it.parse()).transpose()?;
     let identity = Identity { node: NODE, rights: Rights::Storage };
     let disk = Arc::new(DataDir::lock(Path::new(&dir))?);
     let machine = Machine::new(&Authority::generate()?.issue(identity)?, None, disk)?;
     let _agent = machine.spawn(Role::Council, agent)?;
     let _store = machine
         .spawn(Role::Store, async |host| baton_store::run(host, Default::default()).await)?;
-    machine.run(Role::Mount, async |host| load(Rpc::new(host)).await)?
+    machine.run(Role::Mount, async |host| load(Rpc::new(host), count).await)?
 }
 
 /// Hands out a map that never changes.
@@ -62,11 +64,14 @@ async fn agent(host: Host) {
     std::future::pending().await
 }
 
-async fn load(rpc: Rpc) -> Result<()> {
+async fn load(rpc: Rpc, count: Option<u64>) -> Result<()> {
+    let began = Instant::now();
     while rpc.call(NODE, &Ping, Duration::from_millis(50)).await.is_err() {
         rpc.host().sleep(Duration::from_millis(10)).await;
     }
-    for (run, (kib, count, writers)) in (0..).zip(RUNS) {
+    println!("opened in {:.2?}, with {}", began.elapsed(), memory()?);
+    let (is_census, runs) = (count.is_some(), count.map_or(RUNS.to_vec(), |it| vec![(1, it, 256)]));
+    for (run, (kib, count, writers)) in (0..).zip(runs) {
         let data = [Bytes::from(vec![7; kib as usize * 1024])];
         let chunk = |index: u64| {
             let id = ChunkId { seq: run << 32 | index, ..ChunkId::default() };
@@ -80,6 +85,10 @@ async fn load(rpc: Rpc) -> Result<()> {
             Ok(rpc.call_with(NODE, &request, image, TIMEOUT).await?.0.map(drop)?)
         };
         time(&format!("write {kib} KiB x{writers}"), count, writers, put).await?;
+        if is_census {
+            println!("{}", memory()?);
+            break;
+        }
         let read = async |_| {
             let blocks = Blocks { chunk: chunk(rpc.host().random_below(count)), first: 0, end: 1 };
             let reply =
@@ -92,6 +101,12 @@ async fn load(rpc: Rpc) -> Result<()> {
         rpc.host().sleep(Duration::from_millis(2500)).await;
     }
     Ok(())
+}
+
+fn memory() -> Result<String> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
+    Ok(format!("{} of memory", line.context("no figure for memory")?.trim()))
 }
 
 async fn time(

@@ -127,6 +127,9 @@ impl Store {
             (is_current && is_holder && !self.shelf.has_failed()).then_some(())
         };
         may_answer()?;
+        if self.is_complete(trio) {
+            self.skip_garbage(trio, chunks.iter().copied()).await;
+        }
         let mut answers = Vec::new();
         for chunk in chunks {
             answers.push(self.custody(chunk, from).await);

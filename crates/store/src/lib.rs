@@ -42,8 +42,16 @@ use baton_wire::{
 
 pub use crate::shelf::{Removal, has_good_copy};
 use crate::{
-    bookmark::Bookmark, crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::Progress, seal::Seal,
-    serve::Arrivals, share::Shares, shelf::Shelf, vouch::Arrears,
+    bookmark::Bookmark,
+    crowd::Crowds,
+    mend::{Orders, Suspects},
+    pace::Pacer,
+    rebuild::Progress,
+    seal::Seal,
+    serve::Arrivals,
+    share::Shares,
+    shelf::Shelf,
+    vouch::Arrears,
 };
 
 /// A report goes out sooner when the store comes to vouch for a trio, but waits this long for more.
@@ -55,8 +63,10 @@ pub struct Config {
     pub orphan_grace: Duration,
     /// The least rest between two passes of the scrub.
     pub scrub_rest: Duration,
-    /// The least rate of the scrub.
+    /// The least rate of the scrub, while no program is using the store.
     pub scrub_bytes_per_second: u64,
+    /// How long copying an average trio should take in a large cluster, however busy that is.
+    pub rebuild_goal: Duration,
 }
 
 impl Default for Config {
@@ -65,6 +75,7 @@ impl Default for Config {
             orphan_grace: Duration::from_secs(300),
             scrub_rest: Duration::from_secs(300),
             scrub_bytes_per_second: 8 << 20,
+            rebuild_goal: Duration::from_secs(540),
         }
     }
 }
@@ -83,6 +94,7 @@ struct Store {
     bookmark: Bookmark,
     pacer: Pacer,
     suspects: Suspects,
+    orders: Orders,
     progress: Progress,
     shares: Shares,
     arrears: Arrears,
@@ -124,6 +136,7 @@ pub async fn run_observed(
     let store = Rc::new(Store {
         pacer: Pacer::new(host.clone(), map.clone()),
         suspects: Suspects::default(),
+        orders: Orders::default(),
         progress,
         shares: Shares::default(),
         arrears: Arrears::default(),
@@ -227,11 +240,17 @@ impl Store {
     }
 
     /// The other nodes that hold the trio's chunks and are worth asking: the complete ones first,
-    /// and otherwise in random order, which spreads a rebuild over its sources.
+    /// and otherwise in random order.
     fn fellows(&self, trio: TrioId) -> Vec<NodeId> {
+        self.fellows_by(trio, |_| 0)
+    }
+
+    /// The same, but those of least cost before other equals.
+    fn fellows_by(&self, trio: TrioId, cost: impl Fn(NodeId) -> usize) -> Vec<NodeId> {
         let mut fellows: Vec<_> = self.trio(trio, |info| holders(info).collect());
         fellows.retain(|(node, _)| *node != self.host().node() && !self.is_silent(*node));
-        fellows.sort_by_cached_key(|(_, complete)| (!complete, self.host().random()));
+        fellows
+            .sort_by_cached_key(|(node, complete)| (!complete, cost(*node), self.host().random()));
         fellows.into_iter().map(|(node, _)| node).collect()
     }
 }

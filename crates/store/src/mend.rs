@@ -1,6 +1,6 @@
 //! Getting a good copy of one chunk from the other holders of its trio.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_host::Signal;
 use baton_rpc::{CallError, EXCUSE_MAX, Traffic};
@@ -12,7 +12,11 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::{Store, holders, pace::Urgency, shelf::Caching};
+use crate::{
+    Store, holders,
+    pace::Urgency,
+    shelf::{Caching, Origin},
+};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most chunks that wait to be mended. The scrub finds again any that do not fit.
@@ -23,6 +27,33 @@ const SUSPECTS_MAX: usize = 1024;
 pub struct Suspects {
     chunks: RefCell<Vec<ChunkRef>>,
     added: Signal,
+}
+
+/// The bytes that each source has been asked for, and has yet to send.
+#[derive(Default)]
+pub struct Orders(RefCell<BTreeMap<NodeId, usize>>);
+
+struct Order<'a> {
+    orders: &'a Orders,
+    source: NodeId,
+    bytes: usize,
+}
+
+impl Orders {
+    fn from(&self, source: NodeId) -> usize {
+        self.0.borrow().get(&source).copied().unwrap_or(0)
+    }
+
+    fn place(&self, source: NodeId, bytes: usize) -> Order<'_> {
+        *self.0.borrow_mut().entry(source).or_default() += bytes;
+        Order { orders: self, source, bytes }
+    }
+}
+
+impl Drop for Order<'_> {
+    fn drop(&mut self) {
+        *self.orders.0.borrow_mut().entry(self.source).or_default() -= self.bytes;
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +113,8 @@ impl Store {
             Condition::Unknown => return Mended::NotYet,
             Condition::Damaged | Condition::Absent => {}
         }
-        let mut sources = self.fellows(chunk.trio);
+        // Chosen at random, a slow source would come to have all the orders, and the others none.
+        let mut sources = self.fellows_by(chunk.trio, |node| self.orders.from(node));
         sources.extend(source.filter(|source| !sources.contains(source)));
         let image = match self.fetch(Blocks::all(chunk), sources.clone()).await {
             Err(refusals) if refusals.damaged => self.piece_together(chunk, &sources).await,
@@ -91,7 +123,7 @@ impl Store {
         match image {
             Ok(image) => self
                 .shelf
-                .put(chunk, image, Caching::Drop, false)
+                .put(chunk, image, Origin::Repair, Caching::Drop, false)
                 .await
                 .map_or(Mended::NotYet, |()| Mended::Done),
             Err(_) if self.shelf.is_buried(chunk) => Mended::Done,
@@ -129,6 +161,7 @@ impl Store {
         let our_epoch = self.trio(blocks.chunk.trio, |info| info.epoch);
         for node in sources {
             // Many chunks are asked for at once, and on a slow link each waits for those before it.
+            let _order = self.orders.place(node, blocks.span().len());
             let call = self.rpc.call_with(node, &request, Bytes::new(), EXCUSE_MAX);
             let reply = Traffic(self.host().clone()).timeout(node, READ_TIMEOUT, call).await;
             match reply.unwrap_or(Err(CallError::TimedOut)) {

@@ -11,6 +11,7 @@
 //!
 //! But a rebuild that only ever gives way leaves data short of copies for as long as the cluster is
 //! busy. So it has a least rate, and while it is behind that it copies as if nobody else were about.
+//! That rate rises with the size of the trios, as far as the same product allows.
 
 use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
@@ -28,7 +29,8 @@ const IN_USE_FOR: Duration = Duration::from_secs(3);
 const CLUSTER_SHARE: f64 = 0.15;
 /// The most that one store takes of its own, for the sake of the programs on its node.
 const OWN_SHARE_MAX: f64 = 0.5;
-/// The bytes a second to which a store is entitled, however busy it is.
+/// The bytes a second to which a store is entitled, however busy it is. None gets more than would make
+/// this the mean of all the stores.
 const RATE_MIN: u64 = 32 << 20;
 /// No more than this much lost time is made up for.
 const LAG_MAX: Duration = Duration::from_secs(2);
@@ -53,6 +55,7 @@ pub struct Pacer {
     urgent: Cell<usize>,
     /// The share of the stores that are a source or a target.
     copiers: Cell<f64>,
+    least_rate: Cell<u64>,
     /// When the copies in flight began, and the bytes let in since then.
     burst: Cell<(Time, u64)>,
     rested_at: Cell<Time>,
@@ -81,6 +84,7 @@ impl Pacer {
             routine: Gate::new(1),
             urgent: Cell::new(0),
             copiers: Cell::new(1.0),
+            least_rate: Cell::new(RATE_MIN),
             burst: Cell::default(),
             rested_at: Cell::default(),
             due_at: Cell::default(),
@@ -90,13 +94,17 @@ impl Pacer {
         }
     }
 
-    /// Call it when the map has changed, if there is anything to copy.
-    pub fn count_copiers(&self) {
+    /// Call it when the map has changed, if there is anything to copy. At `goal_rate`, a trio is copied in time.
+    pub fn count_copiers(&self, goal_rate: u64) {
         let map = self.map.get();
         let trios = map.trios.values().filter(|trio| trio.members.iter().any(|it| !it.complete));
-        let copiers = BTreeSet::from_iter(trios.flat_map(|trio| &trio.members).map(|it| it.node));
+        let members = trios.flat_map(|trio| &trio.members);
+        let copiers = BTreeSet::from_iter(members.clone().map(|it| it.node));
+        let targets = BTreeSet::from_iter(members.filter(|it| !it.complete).map(|it| it.node));
         let stores = map.nodes.values().filter(|node| node.is_serving()).count();
         self.copiers.set(copiers.len().max(1) as f64 / stores.max(copiers.len()).max(1) as f64);
+        let allowed = RATE_MIN * stores as u64 / targets.len().max(1) as u64;
+        self.least_rate.set(goal_rate.min(allowed).max(RATE_MIN));
     }
 
     pub fn note_use(&self) {
@@ -124,7 +132,8 @@ impl Pacer {
         let cost = bytes.max(CHUNK_COST_MIN);
         turn.permit = Some(self.in_flight.enter(cost).await);
         let due_at = self.due_at.get().clamp(self.host.now() - LAG_MAX, self.host.now() + REST_MAX);
-        self.due_at.set(due_at + Duration::from_nanos(cost * 1_000_000_000 / RATE_MIN));
+        self.due_at
+            .set(due_at + Duration::from_nanos(cost * 1_000_000_000 / self.least_rate.get()));
         let (began, so_far) = self.burst.get();
         self.burst.set((if so_far == 0 { self.host.now() } else { began }, so_far + cost));
         turn

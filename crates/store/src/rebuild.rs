@@ -35,11 +35,14 @@ use baton_wire::{
     council::ReportComplete,
     fs::ChunkRef,
     map::{ClusterMap, DiskState},
-    store::{Coverage, Stored},
+    store::{COPIES, Coverage, Stored},
 };
 use futures::{StreamExt, stream};
 
-use crate::{Store, holders, inventory::Listing, mend::Mended, named::Inquiry};
+use crate::{
+    Store, holders, inventory::Listing, mend::Mended, named::Inquiry, pace::Urgency,
+    sweep::ARRIVED_BY,
+};
 
 /// How many chunks of one trio may wait for the pacer, which decides how many are copied at once.
 const CHUNKS_AHEAD: usize = 32;
@@ -137,7 +140,7 @@ impl Store {
                 self.shelf.note_made_good();
             }
             if !needed.is_empty() {
-                self.pacer.count_copiers();
+                self.pacer.count_copiers(self.goal_rate(&needed));
             }
             for (trio, reason) in needed {
                 tasks.entry((trio, reason)).or_insert_with(|| {
@@ -149,6 +152,17 @@ impl Store {
             }
             race(self.map.changed().wait(), self.progress.changed.wait()).await;
         }
+    }
+
+    /// The bytes a second that would copy a trio in time, if it is like those that are here. A trio
+    /// that is only being moved has its three copies, and can wait.
+    fn goal_rate(&self, needed: &[(TrioId, Reason)]) -> u64 {
+        let is_short = |(trio, reason): &(TrioId, Reason)| {
+            let in_touch = self.roll_call(*trio).into_iter().filter(|(_, silent)| !silent);
+            *reason != Reason::Uncompared && in_touch.count() < COPIES
+        };
+        let bytes = if needed.iter().any(is_short) { self.shelf.mean_trio_bytes() } else { 0 };
+        (bytes as f64 / self.config.rebuild_goal.as_secs_f64()) as u64
     }
 
     /// How many of the trio's chunks this store has.
@@ -299,6 +313,16 @@ impl Store {
         let is_wanted = |it: &Stored| epoch.is_some() || !self.shelf.seems_to_have(it.chunk);
         let (mut listing, mut has_all) = (Listing::new(source, trio, epoch), true);
         while let Some(page) = listing.next_page(self).await {
+            // A new member leaves the youngest chunks alone, since their commits may be on their way.
+            // The source has asked about the old ones itself.
+            let may_be_garbage = |it: &&Stored| match reason {
+                Reason::Incomplete(_) => self.awaits_sweep(it),
+                Reason::Uncompared => it.age >= ARRIVED_BY,
+            };
+            if self.urgency(trio) == Urgency::Routine {
+                self.skip_garbage(trio, page.iter().filter(may_be_garbage).map(|it| it.chunk))
+                    .await;
+            }
             let wanted = stream::iter(page.into_iter().filter(is_wanted));
             let copies = wanted.map(async |Stored { chunk, .. }| {
                 (chunk, self.mend(chunk, Some(source), self.urgency(trio)).await)

@@ -13,14 +13,14 @@ use baton_wire::{
     timing::SCRUB_PASS_MAX,
 };
 
-use crate::{Store, inventory::Listing};
+use crate::{Store, inventory::Listing, sweep::ARRIVED_BY};
 
 /// The wait before the first pass, which leaves a node that has just started in peace.
 const SETTLE: Duration = Duration::from_secs(45);
-/// A chunk younger than this, in seconds, may simply be on its way here.
-const ARRIVED_BY: u32 = 30;
 /// What verifying a chunk counts for at least, in bytes.
 const CHUNK_COST_MIN: u64 = 64 << 10;
+/// While programs are using the store, the scrub reads this many times more slowly, unless it would be late.
+const IN_USE_SLOWDOWN: u64 = 16;
 /// The rest after comparing one page of a list.
 const PAGE_REST: Duration = Duration::from_millis(200);
 /// How much work a restart may cost.
@@ -43,7 +43,7 @@ impl Store {
     /// Begins a pass, or goes on with the one that an earlier life left unfinished.
     async fn scrub_to_the_end(&self) {
         let (first, mut after) = self.bookmark.resume_pass();
-        let (rate, mut saved_at) = (self.scrub_rate().await, self.host().now());
+        let (least_rate, mut saved_at) = (self.least_scrub_rate().await, self.host().now());
         for trio in self.shelf.trios().into_iter().filter(|trio| *trio >= first) {
             for Stored { chunk, .. } in
                 self.pages_after(trio, after.take().filter(|_| trio == first)).flatten()
@@ -54,6 +54,8 @@ impl Store {
                     self.bookmark.save().await;
                     saved_at = self.host().now();
                 }
+                let slowdown = if self.pacer.is_in_use() { IN_USE_SLOWDOWN } else { 1 };
+                let rate = least_rate.max(self.config.scrub_bytes_per_second / slowdown);
                 self.host().sleep(Duration::from_nanos(cost(chunk) * 1_000_000_000 / rate)).await;
             }
         }
@@ -72,14 +74,14 @@ impl Store {
         }
     }
 
-    /// In bytes a second. A large store reads faster, or its scrub would always be overdue.
-    async fn scrub_rate(&self) -> u64 {
+    /// In bytes a second. With less, a large store's scrub would always be overdue.
+    async fn least_scrub_rate(&self) -> u64 {
         let mut total = 0;
         for page in self.shelf.trios().into_iter().flat_map(|trio| self.pages(trio)) {
             total += page.iter().map(|stored| cost(stored.chunk)).sum::<u64>();
             self.host().sleep(Duration::ZERO).await;
         }
-        self.config.scrub_bytes_per_second.max(total / SCRUB_PASS_MAX.as_secs()).max(1)
+        (total / SCRUB_PASS_MAX.as_secs()).max(1)
     }
 
     pub async fn compare_with_fellows(self: Rc<Self>) {
@@ -98,9 +100,11 @@ impl Store {
 
     async fn compare_with(&self, fellow: NodeId, trio: TrioId) {
         let mut listing = Listing::new(fellow, trio, None);
-        while let Some(page) = listing.next_page(self).await {
-            for Stored { chunk, age, .. } in page {
-                if age >= ARRIVED_BY && !self.shelf.has(chunk) && self.is_complete(trio) {
+        while let Some(mut page) = listing.next_page(self).await {
+            page.retain(|it| it.age >= ARRIVED_BY && self.is_complete(trio));
+            self.skip_garbage(trio, page.iter().map(|it| it.chunk)).await;
+            for Stored { chunk, .. } in page {
+                if !self.shelf.has(chunk) && self.is_complete(trio) {
                     self.owe(chunk, fellow);
                 }
             }

@@ -16,7 +16,10 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::{Store, shelf::Caching};
+use crate::{
+    Store,
+    shelf::{Caching, Origin},
+};
 
 /// Beyond this many bytes in hand, a store says that it is busy and the sender keeps its bytes.
 pub const WRITES_MAX: u64 = 256 << 20;
@@ -118,7 +121,7 @@ impl Store {
             _ => Caching::Keep,
         };
         chunks.borrow_mut().insert(chunk.id);
-        let outcome = self.shelf.put(chunk, image, caching, may_overdraw).await;
+        let outcome = self.shelf.put(chunk, image, Origin::Writer, caching, may_overdraw).await;
         chunks.borrow_mut().remove(&chunk.id);
         finished.notify();
         outcome
@@ -160,7 +163,11 @@ impl Store {
         }
         let cost = blocks.span().len().max(REQUEST_COST) as u64;
         let _permit = self.reads.try_enter(cost).ok_or(ReadRefusal::Busy)?;
-        self.shelf.read(blocks).await.map_err(|condition| {
+        let image = match purpose {
+            Purpose::Repair => self.shelf.read_once(blocks).await,
+            _ => self.shelf.read(blocks).await,
+        };
+        image.map_err(|condition| {
             let trio = blocks.chunk.trio;
             // Two stores that both lack a chunk must not set each other looking for it for ever.
             if purpose != Purpose::Repair {

@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_wire::{
     Call, ChunkId, NodeId, ShardId, TrioId,
+    fs::ChunkRef,
     shard::{Condemn, Refusal},
-    store::DeleteChunks,
+    store::{DeleteChunks, Stored},
 };
 
 use crate::Store;
@@ -22,6 +23,10 @@ const PASSES_PER_GRACE: u32 = 4;
 const AGE_ERROR: Duration = Duration::from_secs(2);
 /// The rest after a pass over everything is at least this many times as long as the pass.
 const REST_FACTOR: u32 = 4;
+/// A chunk younger than this, in seconds, may simply be on its way to a store, or to its shard.
+pub const ARRIVED_BY: u32 = 30;
+/// Copying waits this long to hear which chunks are garbage, and then takes the rest for named.
+const SKIP_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Store {
     /// Finds what fenced, crashed and hedging writers left, by asking about each chunk as its grace
@@ -61,6 +66,26 @@ impl Store {
                 self.delete_unnamed(trio, page.iter().map(|it| it.chunk.id).collect()).await;
                 self.host().sleep(Duration::ZERO).await;
             }
+        }
+    }
+
+    /// Whether a chunk has had time to be committed, but its store may not have asked about it yet.
+    pub fn awaits_sweep(&self, stored: &Stored) -> bool {
+        (ARRIVED_BY.into()..2 * self.config.orphan_grace.as_secs()).contains(&stored.age.into())
+    }
+
+    /// Of the chunks that another store has and this one lacks, buries those that nothing names, so
+    /// that they are not copied. A store that has been away has missed deletions, more than its
+    /// fellows remember. A writer whose chunk is condemned too soon stores it again.
+    pub async fn skip_garbage(&self, trio: TrioId, chunks: impl Iterator<Item = ChunkRef>) {
+        let can_ask = |chunk: &ChunkRef| {
+            let leader = self.map.get().shards.get(&chunk.id.ino.shard()).and_then(|it| it.leader);
+            leader.is_some_and(|node| !self.map.get().nodes.get(&node).is_some_and(|it| it.silent))
+        };
+        let doubtful =
+            Vec::from_iter(chunks.filter(|it| self.lacks(*it) && can_ask(it)).map(|it| it.id));
+        if !doubtful.is_empty() {
+            let _ = self.host().timeout(SKIP_PATIENCE, self.delete_unnamed(trio, doubtful)).await;
         }
     }
 

@@ -1,12 +1,15 @@
 //! Seeds for tests. They follow from the sources, so each change tries new ones, and every run of
 //! the same sources tries the same.
 
+mod dump;
+
 use std::{
     env, fs,
     path::{Path, PathBuf},
     sync::LazyLock,
 };
 
+pub use dump::save_recent_requests;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 /// Set by the sandbox, which deletes a test's temporary files unless the test fails.

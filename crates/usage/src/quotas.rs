@@ -1,9 +1,9 @@
 //! An operator's view of quotas. Each change is one entry in the council's log, and the shards do the rest unasked.
 
 use baton_wire::{
-    Ino,
+    Ino, Level,
     map::Quota,
-    quota::{Accounts, Amount, GetAccounts, RemoveQuota, SetQuota, report_gap},
+    quota::{Accounts, Amount, GetAccounts, ReadAccounts, RemoveQuota, SetQuota, report_gap},
 };
 use futures::future::try_join_all;
 
@@ -63,7 +63,11 @@ impl Accountant {
     async fn gather(&self, refresh: bool) -> Result<Listing, Error> {
         let map = self.fetch_map().await?;
         let ask = async |&shard: &_| {
-            self.ask_leader(shard, &GetAccounts { shard, map_version: map.version, refresh }).await
+            let map_version = map.version;
+            match refresh || map.level < Level(9) {
+                true => self.ask_leader(shard, &GetAccounts { shard, map_version, refresh }).await,
+                false => self.ask_leader(shard, &ReadAccounts { shard, map_version }).await,
+            }
         };
         let statements = try_join_all(map.shards.keys().map(ask)).await?;
         let mut accounts = Accounts::default();

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use baton_host::Set;
+use baton_host::{Set, Time};
+use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Ino,
     audit::{SumDirectory, SumFiles, Summed},
@@ -33,6 +34,9 @@ pub struct Sums {
     pub owners: BTreeMap<u32, Amount>,
     /// How many directories were not looked into.
     pub closed: usize,
+    /// What the files with several names take, of the whole.
+    #[serde(skip)]
+    linked: Amount,
 }
 
 /// Which directories get a total of their own.
@@ -62,7 +66,26 @@ impl Accountant {
         detail: Detail,
         may_list: impl AsyncFn(Ino) -> bool,
     ) -> Result<Sums, Error> {
-        let at_once = AT_ONCE_MAX.min(AT_ONCE_PER_SHARD * self.fetch_map().await?.shards.len());
+        self.fetch_map().await?;
+        self.walk(top, detail, may_list).await
+    }
+
+    /// For a shard: the least that a directory's contents would add to a quota, by as much as can be added up
+    /// before `deadline`. A file with several names may be counted there already.
+    pub async fn weigh(rpc: Rpc, map: MapWatch, top: Ino, deadline: Time) -> Result<Amount, Error> {
+        let (host, detail) = (rpc.host().clone(), Detail { depth: 0, count_max: 1 });
+        let sums = Self { rpc, map }.walk(top, detail, async |_| host.now() < deadline).await?;
+        Ok(sums.directories[0].total - sums.linked)
+    }
+
+    async fn walk(
+        &self,
+        top: Ino,
+        detail: Detail,
+        may_list: impl AsyncFn(Ino) -> bool,
+    ) -> Result<Sums, Error> {
+        let at_once = AT_ONCE_MAX.min(AT_ONCE_PER_SHARD * self.map.get().shards.len());
+        let mut all_linked = Amount::default();
         let (mut directories, mut owners, mut closed) =
             (vec![Directory::default()], BTreeMap::new(), 0);
         let mut waiting = vec![Visit { dir: top, after: 0, depth: 0, at: 0, parent: None }];
@@ -84,7 +107,8 @@ impl Accountant {
                 continue;
             };
             let linked = page.linked.into_iter().filter(|(ino, ..)| seen.insert(*ino));
-            let linked = linked.map(|(_, owner, amount)| (owner, amount));
+            let linked = Vec::from_iter(linked.map(|(_, owner, amount)| (owner, amount)));
+            all_linked = linked.iter().fold(all_linked, |sum, (_, amount)| sum + *amount);
             for (owner, amount) in page.owners.into_iter().chain(linked) {
                 add_to(&mut owners, owner, amount);
                 directories[visit.at].total = directories[visit.at].total + amount;
@@ -119,7 +143,7 @@ impl Accountant {
                 directories[parent].total = directories[parent].total + total;
             }
         }
-        Ok(Sums { directories, owners, closed })
+        Ok(Sums { directories, owners, closed, linked: all_linked })
     }
 
     /// With the files that are on other shards.

@@ -22,10 +22,6 @@ call!(710, Mount, GetActivity => Option<Activity>);
 pub struct IsStopping;
 call!(719, Mount, IsStopping => bool);
 
-impl IsStopping {
-    pub const LEVEL: Level = Level(8);
-}
-
 /// Totals since the mount was made. What the kernel answers from its own caches is not seen.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Activity {
@@ -48,6 +44,29 @@ impl Activity {
     pub fn requests(&self) -> u64 {
         self.times.iter().flat_map(|times| times.counts).sum()
     }
+}
+
+/// From level 9: the jobs that have made the most requests, since the first of these calls in an unbroken run.
+/// Only an operator's command is told of any.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetJobs;
+call!(717, Mount, GetJobs => Vec<JobActivity>);
+
+impl GetJobs {
+    pub const LEVEL: Level = Level(9);
+    pub const LISTED_MAX: usize = 64;
+}
+
+/// One user's threads in one control group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobActivity {
+    pub user: u32,
+    /// `None` for threads that had not been looked up yet.
+    pub group: Option<String>,
+    /// The busiest of its processes, or 0, and that one's name.
+    pub process: u32,
+    pub program: String,
+    pub requests: u64,
 }
 
 /// What the mount's caches did not spare the shards.

@@ -8,7 +8,7 @@ use crate::{
     Level, NodeId, SessionId, Since, TrioId, call,
     council::{Led, Unverified, Usage},
     limits::Limits,
-    map::{ClusterMap, NodeInfo, Standing},
+    map::{ClusterMap, NodeInfo, Parking, Standing},
     snapshot,
 };
 
@@ -51,6 +51,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     #[serde(with = "Since::<7>")]
     pub snapshots: snapshot::Summary,
+    #[serde(with = "Since::<9>")]
+    pub acls: crate::acl::Summary,
 }
 
 /// The state of the worst-off data, best first.
@@ -115,12 +117,39 @@ pub struct SetStanding {
 }
 call!(702, Council, SetStanding => Led<Result<(), Denied>>);
 
+/// From level 9: puts all these storage nodes into maintenance, or none. The planner then readies them to
+/// be stopped together. Any other standing ends that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Park {
+    pub nodes: Vec<NodeId>,
+    pub parking: Parking,
+}
+call!(724, Council, Park => Led<Result<(), Denied>>);
+
+impl Park {
+    pub const LEVEL: Level = Level(9);
+}
+
 /// Expires a session without waiting for its lease. The reply comes once that has settled.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Evict {
     pub session: SessionId,
 }
 call!(703, Council, Evict => Led<Result<(), Denied>>);
+
+/// From level 9: an operator vouches that the machine is off. Its session expires now, and what it stores is rebuilt
+/// now. It is denied while the node has lately been heard. The reply comes once the expiry has settled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeclareDead {
+    pub node: NodeId,
+}
+call!(707, Council, DeclareDead => Led<Result<(), Denied>>);
+
+impl DeclareDead {
+    pub const LEVEL: Level = Level(9);
+    /// A node that is running is heard more often than this.
+    pub const SILENCE_MIN: Duration = Duration::from_secs(1);
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SetRebuildCap {

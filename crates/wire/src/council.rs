@@ -66,10 +66,24 @@ pub struct Renew {
     pub have: u64,
     /// The sender has acted on every notice up to this version, in its kernel too.
     pub acknowledged: u64,
+    #[serde(with = "Since::<9>")]
+    pub lag: Lag,
 }
 call!(101, Council, Renew => Led<Renewal>);
 
-/// The same from a node in maintenance that needs a window all the same, since it has files open for
+/// From this level a seat gathers the renewals that it is asked to [`Relay`], and mounts use that to spare the leader.
+pub const BATCHED_RENEWALS: Level = Level(9);
+
+/// How promptly a mount's thread has lately been run. It decides only who is slowed, and never what is safe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    /// How late its timers usually are.
+    pub usual: Duration,
+    /// The thread has had a good share of a CPU, so it is late only for its own work.
+    pub is_busy: bool,
+}
+
+/// The same from a node that is [not to cache](crate::map::NodeInfo::may_cache) and needs a window all the same, since it has files open for
 /// reading, and its kernel cannot serve those without keeping their pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewWithWindow(pub Renew);
@@ -80,7 +94,7 @@ pub struct Renewal {
     /// It leads to the council's latest map. If the session has expired in that, there is no
     /// new window.
     pub update: MapUpdate,
-    /// False while the node is in maintenance, unless it asked for a window. It keeps its lease but
+    /// False while the node is slow or in maintenance, unless it asked for a window. It keeps its lease but
     /// caches nothing, so that nobody has to wait for a window to end when it stops.
     pub opens_window: bool,
     pub usage: Usage,
@@ -96,7 +110,8 @@ pub struct Usage {
     pub free: u64,
 }
 
-/// The map has changed: renew or report now. It goes to mounts and agents.
+/// The map has changed: renew or report now. It goes to mounts and agents, and to an agent also from its own
+/// node's shard role, when that has met a session or an expiry that its map lacks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Nudge {
     pub version: u64,
@@ -168,10 +183,6 @@ call!(171, Council, AwaitRevoke => Led<u64>);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IsOutOfTouch(pub NodeId);
 call!(161, Council, IsOutOfTouch => Led<bool>);
-
-impl IsOutOfTouch {
-    pub const LEVEL: Level = Level(7);
-}
 
 /// A shard's leader reports its group's committed voters and learners.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -323,8 +334,23 @@ pub struct Leave {
     pub session: SessionId,
     /// Its kernel caches nothing, so no notice need wait for its window to end.
     pub is_purged: bool,
+    /// It has no lock, write token or claim that anyone could be waiting for. Only time depends on this.
+    #[serde(with = "Since::<9>")]
+    pub holds_nothing: bool,
 }
 call!(118, Council, Leave => Led<()>);
+
+/// From level 9, a supervisor's word that its daemon has died, and that the kernel can serve nothing of what it had.
+/// The session expires, and no notice waits for its window. The reply comes once that is logged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportCrash {
+    pub session: SessionId,
+}
+call!(176, Council, ReportCrash => Led<()>);
+
+impl ReportCrash {
+    pub const LEVEL: Level = Level(9);
+}
 
 /// A node that is about to stop tells its own agent to hand the council over, if it leads that.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -311,6 +311,19 @@ impl Lock {
     /// From this level each waiter has a numbered place in its queue.
     pub const PLACES_LEVEL: crate::Level = crate::Level(8);
 
+    /// From this level a mount may hold a [lock token](Self::token).
+    pub const TOKENS_LEVEL: crate::Level = crate::Level(9);
+
+    /// A shared lock on a whole file that belongs to no program. Its mount grants shared locks under it without
+    /// asking, until it is [recalled](crate::token::RecallLockToken). It refuses nobody: a rival waits for that.
+    pub fn token(family: LockFamily) -> Self {
+        Self { family, owner: u64::MAX, pid: 0, mode: LockMode::Shared, start: 0, end: u64::MAX }
+    }
+
+    pub fn is_token(&self) -> bool {
+        *self == Self::token(self.family)
+    }
+
     pub fn shape(&self) -> LockShape {
         (self.family, self.mode, self.start, self.end)
     }

@@ -45,10 +45,13 @@ impl Level {
     /// The first that was written down. A cluster or a node that has named none is at this one, and
     /// a role speaks it until it knows better.
     pub const FIRST: Self = Self(6);
+    /// No mount or shard replica runs below this one, so their code may take it for granted. The
+    /// council runs at any, and raises the cluster to this one once no older release is in touch.
+    pub const SERVED: Self = Self(8);
     /// This release reads the levels from here...
     pub const OLDEST: Self = Self::UNMARKED;
     /// ...to here. It writes the cluster's.
-    pub const NEWEST: Self = Self(8);
+    pub const NEWEST: Self = Self(9);
 
     /// [`Self::NEWEST`] of the release that is running on this thread.
     pub fn of_release() -> Self {
@@ -137,6 +140,16 @@ impl OtherFormat {
     }
 }
 
+/// A cluster whose level is below [`Level::SERVED`].
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "the cluster is at format level {0}, and this release serves files only from level {served}. \
+     That is reached once every storage node has been stopped and started with this release, and \
+     no older workstation is mounted; or by `baton upgrade finish` under release 0.3.1",
+    served = Level::SERVED
+)]
+pub struct Unserved(pub Level);
+
 /// Declares a field that level `N` added: `#[serde(with = "Since::<6>")]`.
 ///
 /// At a lower level it takes no bytes, and reads as its default. So it must have its default then.
@@ -198,8 +211,8 @@ mod tests {
 
     #[test]
     fn an_unknown_level_is_named_and_is_not_garbage() {
-        let error = Level::decode::<u8>(&Level(9).encode(&1_u8)).unwrap_err();
-        assert!(matches!(error, DecodeError::OtherFormat(OtherFormat(9))));
-        assert!(error.to_string().contains("in format 9, and this release reads only 5 to 8"));
+        let error = Level::decode::<u8>(&Level(10).encode(&1_u8)).unwrap_err();
+        assert!(matches!(error, DecodeError::OtherFormat(OtherFormat(10))));
+        assert!(error.to_string().contains("in format 10, and this release reads only 5 to 9"));
     }
 }

@@ -4,6 +4,7 @@
 //! [`map`], beside the identifiers and the tokens. Everything is encoded with postcard at some
 //! [`Level`]: add variants only at the end, and declare a new field of a stored type with [`Since`].
 
+pub mod acl;
 pub mod activity;
 pub mod admin;
 pub mod audit;
@@ -12,6 +13,7 @@ pub mod change;
 mod codec;
 pub mod council;
 mod errno;
+pub mod feed;
 pub mod fs;
 mod ids;
 mod level;
@@ -20,8 +22,10 @@ pub mod map;
 pub mod premise;
 mod printable;
 pub mod quota;
+pub mod recent;
 pub mod recovery;
 pub mod restore;
+pub mod rights;
 pub mod room;
 pub mod shard;
 pub mod snapshot;
@@ -34,7 +38,7 @@ pub mod transient;
 pub use codec::{Call, Cast, DecodeError, decode, encode};
 pub use errno::Errno;
 pub use ids::*;
-pub use level::{Level, OtherFormat, Since};
+pub use level::{Level, OtherFormat, Since, Unserved};
 pub use printable::printable;
 
 /// Peers with different versions refuse each other when they connect. It stands for the handshake and

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Address, Ino, Level, Life, NodeId, ProjectId, ReplicaId, Role, SessionId, ShardId, Since,
     TrioId,
+    acl::Acls,
     fs::{ChunkRef, Timestamp},
     limits::{HELD_METHODS, Limits},
     snapshot::Schedule,
@@ -53,6 +54,8 @@ pub struct ClusterMap {
     /// How many of the versions were only for transient mounts' comings and goings.
     #[serde(with = "Since::<7>")]
     pub turnover: u64,
+    #[serde(with = "Since::<9>")]
+    pub acls: Acls,
 }
 
 /// The tree as each shard had it just before it logged some expiry number.
@@ -105,6 +108,20 @@ pub struct NodeInfo {
     /// They come from its invitation, and never change.
     #[serde(with = "Since::<7>")]
     pub limits: Limits,
+    /// Its mount gets far less of a CPU than the others. So that few have to wait for it, it is granted
+    /// no read token and the node leads nothing. A hint, never a proof.
+    #[serde(with = "Since::<9>")]
+    pub is_slow: bool,
+    /// Read it through [`NodeInfo::parking`].
+    #[serde(with = "Since::<9>")]
+    pub parked: Option<Parking>,
+}
+
+/// A node in maintenance that is to be off for long, together with others. It holds no seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parking {
+    /// Copies leave the parked nodes until so many more nodes may fail with all data still in reach.
+    pub survives: u8,
 }
 
 /// Whether a node has the disk that the council has on record for it.
@@ -144,6 +161,9 @@ pub struct SessionInfo {
     /// The mount asked for that expiry, so it is not merely out of touch.
     #[serde(with = "Since::<8>")]
     pub has_left: bool,
+    /// The node's [mark](crate::acl). It outlasts an expiry, and passes to the next session.
+    #[serde(with = "Since::<9>")]
+    pub may_cache_no_acl: bool,
 }
 
 /// Who is in a Raft group, and who should be.
@@ -232,6 +252,8 @@ pub enum MapChange {
     /// Drops a node whose last expiry has settled.
     Forget(NodeId),
     Schedule(Schedule),
+    /// From level 9.
+    Acls(Acls),
 }
 
 /// Brings a map up to date. Its parts travel encoded and marked, so that the council encodes each only once.
@@ -278,6 +300,19 @@ impl NodeInfo {
     /// A storage node that is in touch, and that no operator has set aside.
     pub fn is_serving(&self) -> bool {
         self.stores && self.standing == Standing::Active && !self.silent
+    }
+
+    pub fn parking(&self) -> Option<Parking> {
+        self.parked.filter(|_| self.standing == Standing::Maintenance)
+    }
+
+    pub fn may_lead(&self) -> bool {
+        self.is_serving() && !self.is_slow
+    }
+
+    /// Otherwise its mount has windows only while it has files open.
+    pub fn may_cache(&self) -> bool {
+        self.standing != Standing::Maintenance && !self.is_slow
     }
 }
 
@@ -334,6 +369,7 @@ impl ClusterMap {
             }
             MapChange::Schedule(schedule) => self.schedule = schedule,
             MapChange::Quota(project, quota) => set(&mut self.quotas, project, quota),
+            MapChange::Acls(acls) => self.acls = acls,
             MapChange::Window(window) => self.window = window,
             MapChange::Forget(node) => {
                 self.nodes.remove(&node);
@@ -357,6 +393,10 @@ impl ClusterMap {
     /// A node is listed with its limits before it has a session, so any map that has the session has them.
     pub fn limits_of(&self, node: NodeId) -> Limits {
         self.nodes.get(&node).map(|info| info.limits).unwrap_or_default()
+    }
+
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|info| info.is_slow)
     }
 
     /// A refounded council refuses a mount that it does not list, since a lost map may have limited it.
@@ -391,6 +431,12 @@ impl ClusterMap {
             Some(info) => session.incarnation <= info.expired_through,
             None => self.has_forgotten(session.node),
         }
+    }
+
+    /// It goes by the node's latest expiry, so it may turn false again for an earlier session.
+    pub fn has_settled_expiry(&self, session: SessionId) -> bool {
+        let number = self.sessions.get(&session.node).map_or(0, |info| info.expiry);
+        self.has_expired(session) && number <= self.expiry_settled
     }
 }
 

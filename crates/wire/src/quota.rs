@@ -235,6 +235,9 @@ pub struct Shifts {
     pub between: BTreeSet<(ProjectId, ProjectId)>,
     /// An earlier leader or a repair began some, so they may concern any project.
     pub has_unknown: bool,
+    /// For each pair, the last poll that had been answered before the earliest of the moves that caused them.
+    #[serde(with = "Since::<9>")]
+    pub dates: BTreeMap<(ProjectId, ProjectId), Poll>,
 }
 
 /// The projects whose counts include unlinked files, which may have been closed by now.
@@ -312,6 +315,14 @@ pub struct GetAccounts {
     pub refresh: bool,
 }
 call!(280, Shard, GetAccounts => Result<Statement, Refusal>);
+
+/// From level 9: the same with no `refresh`, so that an onlooker may ask.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadAccounts {
+    pub shard: ShardId,
+    pub map_version: u64,
+}
+call!(291, Shard, ReadAccounts => Result<Statement, Refusal>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Statement {

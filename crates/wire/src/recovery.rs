@@ -36,7 +36,8 @@ pub struct Remains {
     pub electorates: Vec<Vec<ReplicaId>>,
 }
 
-/// Asks a mount whether it has had a session since it started, and has not been refused one since.
+/// Part of level 8, but no longer sent or answered: a mount's own word cannot show that it was not drained.
+/// The `recover` of 0.3.1 shuts out a mount that does not answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HasStayedMounted;
 call!(747, Mount, HasStayedMounted => bool);

@@ -12,7 +12,7 @@ use crate::{
     store::COPIES,
 };
 
-/// An earlier release's mounts buffer whatever room there is, so their commits have to be judged.
+/// Below this the council tells mounts of no spare room.
 pub const LEVEL: Level = Level(8);
 
 /// What the holder of a file's write token may have in its buffer, on top of what has been committed.
@@ -48,9 +48,12 @@ pub fn storable(mut spaces: Vec<u64>) -> u64 {
 impl NodeInfo {
     /// A silent store counts: too few of them is an outage, which buffered writes wait out.
     pub fn has_room_for_chunks(&self) -> bool {
-        self.stores
-            && matches!(self.standing, Standing::Active | Standing::Maintenance)
-            && !self.full
+        self.takes_chunks() && !self.full
+    }
+
+    /// If only into its overdraft.
+    pub fn takes_chunks(&self) -> bool {
+        self.stores && matches!(self.standing, Standing::Active | Standing::Maintenance)
     }
 }
 

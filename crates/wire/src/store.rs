@@ -128,10 +128,6 @@ pub struct TracePut {
 }
 call!(411, Store, TracePut => PutProgress);
 
-impl TracePut {
-    pub const LEVEL: crate::Level = crate::Level(8);
-}
-
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PutProgress {
     /// The image has arrived, and will be answered.

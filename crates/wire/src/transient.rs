@@ -18,6 +18,10 @@ use crate::{
 
 pub const LEVEL: Level = Level(7);
 
+/// From this level their comings and goings bring no nudges, unless someone may be waiting, and a shard logs an
+/// expiry at once only if that session has changed something there.
+pub const QUIET_LEVEL: Level = Level(9);
+
 /// At one a second they last for 68 years. Commands go by the numbers above.
 pub const NUMBERS: Range<NodeId> = NodeId(1_000_000)..NodeId(1 << 31);
 

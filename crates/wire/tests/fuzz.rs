@@ -2,7 +2,7 @@
 
 use baton_fuzz::{calls, fuzz, value, values, zeros};
 use baton_wire::{
-    Level, NodeId, TrioId, activity, admin, audit,
+    Level, NodeId, TrioId, acl, activity, admin, audit,
     block::{Blocks, make_image},
     council, encode,
     fs::ChunkRef,
@@ -17,7 +17,10 @@ fn fuzz_messages() {
             admin::GetStatus, admin::GetMap, admin::SetStanding,
             admin::Evict, admin::Invite, admin::InviteLimited, admin::SetRebuildCap, admin::WriteOff);
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
-        calls!(bytes => transient::Admit);
+        calls!(bytes => transient::Admit, baton_wire::recent::GetRecent);
+        calls!(bytes => acl::WantAcls, acl::DroppedAcls, acl::ReportAcls, acl::DeclareAcls,
+            acl::SurveyAcls);
+        calls!(bytes => baton_wire::feed::ReadFeed);
         values!(bytes => council::OnProbation);
         calls!(bytes => council::DeclareLevel, council::DeclareEndpoint, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
@@ -37,13 +40,14 @@ fn fuzz_messages() {
         calls!(bytes => quota::SetQuota, quota::RemoveQuota, quota::ShareAccounts);
         calls!(bytes => quota::GetAccounts, quota::AuditAccounts, quota::Reserve);
         values!(bytes => quota::WantAccounts);
-        calls!(bytes => audit::SumDirectory, audit::SumFiles);
+        calls!(bytes => activity::GetJobs, admin::DeclareDead, admin::Park, council::ReportCrash);
+        calls!(bytes => audit::SumDirectory, audit::SumFiles, quota::ReadAccounts);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver, store::Attest,
             store::IsGone, store::Ping, store::TracePut, store::ListChunks, store::VerifyChunks);
         calls!(bytes => token::Recall, token::RecallWrite, token::Refresh, token::Census,
-            token::StillOpen,
-            token::AwaitReleases, token::Push, token::YieldPages, token::SaveStores, token::Purge, token::InUse);
+            token::StillOpen, token::RecallLockToken,
+            token::AwaitReleases, token::FinishReleases, token::Push, token::YieldPages, token::SaveStores, token::Purge, token::InUse);
     });
 }
 

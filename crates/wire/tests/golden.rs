@@ -2,21 +2,30 @@
 
 use baton_golden::{calls, check_messages, types};
 use baton_wire::{
-    activity, admin, audit, council, map, quota, recovery, restore, shard, snapshot, store, token,
-    transient,
+    acl, activity, admin, audit, council, feed, map, quota, recent, recovery, restore, shard,
+    snapshot, store, token, transient,
 };
 
 #[test]
 fn golden_public_messages() {
     let calls = calls![
+        acl::WantAcls,
+        acl::DroppedAcls,
+        acl::ReportAcls,
+        acl::DeclareAcls,
+        acl::SurveyAcls,
         activity::GetActivity,
         activity::GetWaits,
+        activity::GetJobs,
+        recent::GetRecent,
         activity::IsStopping,
         admin::GetStatus,
         admin::GetMap,
         admin::FinishUpgrade,
         admin::SetStanding,
         admin::Evict,
+        admin::DeclareDead,
+        admin::Park,
         admin::SetRebuildCap,
         admin::WriteOff,
         admin::Invite,
@@ -49,12 +58,15 @@ fn golden_public_messages() {
         council::WatchMap,
         council::Relay,
         council::Leave,
+        council::ReportCrash,
         council::ResignCouncil,
+        feed::ReadFeed,
         quota::SetQuota,
         quota::RemoveQuota,
         quota::ShareAccounts,
         quota::Reserve,
         quota::GetAccounts,
+        quota::ReadAccounts,
         quota::AuditAccounts,
         audit::SumDirectory,
         audit::SumFiles,
@@ -92,6 +104,7 @@ fn golden_public_messages() {
         store::HandOver,
         token::Recall,
         token::RecallWrite,
+        token::RecallLockToken,
         token::Refresh,
         token::Push,
         token::YieldPages,
@@ -100,7 +113,8 @@ fn golden_public_messages() {
         token::InUse,
         token::Census,
         token::StillOpen,
-        token::AwaitReleases
+        token::AwaitReleases,
+        token::FinishReleases
     ];
     let casts = types![
         council::Nudge,

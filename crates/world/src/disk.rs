@@ -23,7 +23,7 @@ use crate::Rng;
 
 /// A disk at least this large never fills, which spares counting its use at each write.
 const ROOMY: u64 = 1 << 40;
-/// How often `read_cached_at` finds the bytes in memory.
+/// How often `read_cached` finds the bytes in memory.
 const CACHED: f64 = 0.7;
 
 /// The default is a healthy, fast and roomy disk.
@@ -324,9 +324,9 @@ impl File for OpenFile {
         lock(&self.inode).read(buffer, offset).then_some(()).ok_or(ErrorKind::UnexpectedEof.into())
     }
 
-    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+    fn read_cached(&self, len: usize, offset: u64) -> Option<Vec<u8>> {
         let is_cached = self.access.look().is_ok_and(|mut state| state.rng.chance(CACHED));
-        is_cached && self.read_at(buffer, offset).is_ok()
+        is_cached.then(|| self.read(len, offset).ok())?
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

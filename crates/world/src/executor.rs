@@ -63,6 +63,9 @@ pub(crate) struct Executor {
     ready: Arc<Mutex<VecDeque<usize>>>,
     /// Tasks that a dead process spawned. The spawner may hold a borrow that their drop needs.
     stillborn: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
+    /// Timers whose numbers are below this wait in `postponed` when their time comes.
+    postponed_below: Cell<u64>,
+    postponed: RefCell<Vec<Waker>>,
 }
 
 pub(crate) struct Task {
@@ -111,12 +114,29 @@ impl Executor {
     /// Moves time on to the next event, unless a task is ready to run before it.
     pub fn next_event(&self) -> Option<Event> {
         let mut events = self.events.borrow_mut();
-        let first = events.first_entry()?;
-        if first.key().0 > self.now() && !lock(&self.ready).is_empty() {
-            return None;
+        loop {
+            let first = events.first_entry()?;
+            let (at, number) = *first.key();
+            if at > self.now() && !lock(&self.ready).is_empty() {
+                return None;
+            }
+            self.now.set(self.now().max(at));
+            match first.remove() {
+                Event::Wake(waker) if number < self.postponed_below.get() => {
+                    self.postponed.borrow_mut().push(waker);
+                }
+                event => return Some(event),
+            }
         }
-        self.now.set(self.now().max(first.key().0));
-        Some(first.remove())
+    }
+
+    pub fn postpone_timers(&self) {
+        self.postponed_below.set(self.next_event.get());
+    }
+
+    pub fn resume_timers(&self) {
+        self.postponed_below.set(0);
+        self.postponed.take().into_iter().for_each(Waker::wake);
     }
 
     pub fn spawn(&self, owner: Option<Rc<Process>>, future: LocalBoxFuture<'static, ()>) {

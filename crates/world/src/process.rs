@@ -9,8 +9,9 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{ClusterLevel, Disk, NetEvent, PACKET_MAX, Packet, Platform, Time};
+use baton_host::{ClusterLevel, Disk, NetEvent, PACKET_MAX, Packet, Platform, Prepared, Time};
 use baton_wire::{Address, Level, NodeId, fs::Timestamp};
+use futures::channel::oneshot;
 use futures::future::LocalBoxFuture;
 
 use crate::{
@@ -199,6 +200,16 @@ impl Platform for Simulated {
         if self.0.is_alive() && !self.0.machine.drive.has_tripped() {
             self.0.world.send(Envelope { from: self.0.address, to, packet });
         }
+    }
+
+    fn prepare_send(&self, to: Address, packet: Packet) -> Prepared {
+        let ((release, released), sender) = (oneshot::channel(), Self(self.0.clone()));
+        self.spawn_boxed(Box::pin(async move {
+            if released.await.is_ok() {
+                sender.send(to, packet);
+            }
+        }));
+        Box::new(move || _ = release.send(()))
     }
 
     fn backlogs(&self) -> Vec<(Address, Time)> {

@@ -70,7 +70,7 @@ impl World {
     pub fn new(seed: u64) -> Self {
         // Logs show what each role did, in virtual time. They are off because nearly every run
         // passes; what they cost was not measured. Set this to study a failure
-        // (journal/simulator.md).
+        // (journal/decisions/testing/simulator.md).
         if let Ok(filter) = std::env::var("BATON_LOG") {
             crate::show_logs(&filter);
         }
@@ -197,6 +197,16 @@ impl World {
         self.0.machines.borrow().values().for_each(|machine| machine.drive.reset_syncs());
     }
 
+    /// No timer that has been set so far fires until [`Self::resume_timers`]. That stops the ticks,
+    /// renewals and reports, so that the counters show only what is started from now on.
+    pub fn postpone_timers(&self) {
+        self.0.executor.postpone_timers();
+    }
+
+    pub fn resume_timers(&self) {
+        self.0.executor.resume_timers();
+    }
+
     /// A hash of every packet so far and of when it was sent. Two runs of a seed must agree on it.
     pub fn trace(&self) -> u64 {
         self.0.trace.get()
@@ -205,6 +215,7 @@ impl World {
     /// Ends every process and task, which frees the world's memory.
     pub fn shutdown(&self) {
         self.clear_filter();
+        self.resume_timers();
         self.nodes().into_iter().for_each(|node| self.kill(node));
         let speaker = self.0.executor.speak(Speaker::Dead);
         self.0.executor.reap(true);

@@ -1,6 +1,11 @@
 //! The world does what the tests built on it assume.
 
-use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_rpc::{CallError, Rpc};
 use baton_wire::{NodeId, Role, call};
@@ -166,4 +171,28 @@ fn a_disk_fills_rots_and_rolls_back() {
     assert_eq!(contents(&world, "data").unwrap(), [1; 8192]);
     world.wipe(A);
     assert_eq!(world.files(A), []);
+}
+
+#[test]
+fn an_eager_request_overtakes_no_earlier_one_and_is_answered_if_it_has_to_wait() {
+    let world = World::new(0);
+    let delay = Duration::from_millis(1);
+    world.set_weather(Weather { delay: delay..delay, ..Weather::default() });
+    let (server, begun) = (Rpc::new(world.host(B, Role::Store)), Rc::new(RefCell::new(Vec::new())));
+    let (host, log) = (server.host().clone(), begun.clone());
+    let is_quick = |Echo(number): &Echo| *number != 2;
+    server.serve_eagerly(is_quick, move |_, Echo(number)| {
+        let (host, log) = (host.clone(), log.clone());
+        async move {
+            log.borrow_mut().push(number);
+            if number == 1 {
+                host.sleep(delay).await;
+            }
+            number
+        }
+    });
+    let rpc = Rpc::new(world.host(A, Role::Mount));
+    let calls = (0..4).map(async |number| rpc.call(B, &Echo(number), SECOND).await.unwrap());
+    assert_eq!(world.block_on(futures::future::join_all(calls)), [0, 1, 2, 3]);
+    assert_eq!(begun.take(), [0, 1, 2, 3]);
 }

@@ -50,6 +50,14 @@ pub struct Cluster {
 pub struct Member {
     pub stores: bool,
     pub mounts: bool,
+    #[serde(default)]
+    pub shows_snapshots: bool,
+}
+
+impl Member {
+    pub fn mounted(stores: bool) -> Self {
+        Self { stores, mounts: true, shows_snapshots: false }
+    }
 }
 
 impl Cluster {
@@ -131,14 +139,14 @@ impl Cluster {
     }
 
     /// The first storage nodes and the latest, since either may have been retired.
-    fn seeds(&self) -> BTreeMap<u32, Endpoint> {
+    pub fn seeds(&self) -> BTreeMap<u32, Endpoint> {
         let stores = self.nodes().filter(|node| self.members[*node].stores);
         let seeds = stores.clone().take(VOTERS).chain(stores.rev().take(VOTERS));
         seeds.map(|seed| (id(seed).0, self.address(seed).into())).collect()
     }
 
     fn set_up(&self, node: usize, authority: &Authority) -> Result<()> {
-        let Member { stores, mounts } = self.members[node];
+        let Member { stores, mounts, shows_snapshots } = self.members[node];
         let rights = if stores { Rights::Storage } else { Rights::Workstation };
         // A member that only starts or stops mounting keeps its key.
         let (identity, dir) = (Identity { node: id(node), rights }, self.conf_dir(node));
@@ -151,9 +159,13 @@ impl Cluster {
         if mounts {
             self.make_mountpoint(node)?;
         }
+        if shows_snapshots {
+            create_public_dir(&self.dir.join("snapshots"))?;
+        }
         let (address, data_dir) = (self.address(node), format!("../../data/{node}").into());
         let config = Config {
             mount: mounts.then(|| format!("../../mnt/{node}").into()),
+            snapshots: shows_snapshots.then(|| format!("../../snapshots/{node}").into()),
             rack: Some(Rack(self.rack(node))),
             http: Some(Local(self.web_address(node))),
             ..Config::new(address.into(), address, data_dir, self.seeds())
@@ -215,7 +227,7 @@ impl Cluster {
         Founder { node: id(node), endpoint: self.address(node).to_string(), rack: self.rack(node) }
     }
 
-    fn authority_dir(&self) -> PathBuf {
+    pub fn authority_dir(&self) -> PathBuf {
         self.dir.join("conf/authority")
     }
 
@@ -229,6 +241,10 @@ impl Cluster {
 
     pub fn data_dir(&self, node: usize) -> PathBuf {
         self.dir.join(format!("data/{node}"))
+    }
+
+    pub fn snapshots(&self, node: usize) -> PathBuf {
+        self.dir.join(format!("snapshots/{node}"))
     }
 
     pub fn mountpoint(&self, node: usize) -> PathBuf {

@@ -1,6 +1,6 @@
 //! `--round-trip-ms`: a firewall rule queues the packets between nodes, and a process lets each go on later.
 //!
-//! The nodes take no part, so they may be of any release. See journal/delaying-a-local-cluster.md.
+//! The nodes take no part, so they may be of any release. See journal/decisions/testing/delaying-a-local-cluster.md.
 
 use std::{
     collections::VecDeque,
@@ -25,12 +25,12 @@ const CHECK_LOCK_FILE_EVERY: Duration = Duration::from_millis(100);
 const POLL_EVERY: Duration = Duration::from_micros(40);
 const QUEUED_PACKETS_MAX: u32 = 1 << 16;
 /// Near the shipped timeouts no cluster would start.
-const ROUND_TRIP_MS_MAX: f64 = 200.0;
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 
 pub fn parse_round_trip(text: &str) -> Result<Duration> {
-    let ms: f64 = text.trim().parse().context("give a number of milliseconds, such as 2 or 0.5")?;
-    ensure!((0.0..=ROUND_TRIP_MS_MAX).contains(&ms), "must be from 0 to {ROUND_TRIP_MS_MAX}");
-    Ok(Duration::from_secs_f64(ms / 1e3))
+    let round_trip = baton_durations::milliseconds(text).map_err(anyhow::Error::msg)?;
+    ensure!(round_trip <= ROUND_TRIP_MAX, "must be from 0 to {}", ROUND_TRIP_MAX.as_millis());
+    Ok(round_trip)
 }
 
 pub fn change(dir: &Path, round_trip: Duration) -> Result<()> {

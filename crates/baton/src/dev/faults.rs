@@ -20,8 +20,9 @@ const SIGNAL_PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn kill(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
     let daemons = Process::find_all(cluster, nodes.iter().copied());
-    let supervisors: Vec<_> = daemons.iter().filter_map(|it| it.supervisor(cluster)).collect();
+    // In this order, since neither is found once a dying daemon has gone, and a sentry must then be waited for.
     let sentries: Vec<_> = daemons.iter().filter_map(|it| it.sentry(cluster)).collect();
+    let supervisors: Vec<_> = daemons.iter().filter_map(|it| it.supervisor(cluster)).collect();
     let mut processes: Vec<_> = supervisors.into_iter().chain(daemons).collect();
     processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
     let deadline = Instant::now() + SENTRY_PATIENCE;

@@ -28,6 +28,7 @@ pub fn up(
     mounts: Option<usize>,
     racks: Option<NonZeroUsize>,
     round_trip: Option<Duration>,
+    snapshots: bool,
 ) -> Result<()> {
     ensure!(nodes.is_none_or(|nodes| nodes >= VOTERS), crate::TOO_FEW_NODES);
     baton_os::raise_file_limit();
@@ -36,12 +37,17 @@ pub fn up(
     let cluster = if Cluster::exists(dir) {
         let mut cluster = Cluster::open(dir)?;
         cluster.racks = racks.or(cluster.racks);
-        let changed = cluster.set_members(plan(&cluster.members, nodes, mounts)?)?;
+        let changed = cluster
+            .set_members(with_snapshots(plan(&cluster.members, nodes, mounts)?, snapshots))?;
         cluster.save()?;
         stop(&cluster, &changed)?;
         cluster
     } else {
-        Cluster::found(dir, plan(&[], nodes.or(Some(VOTERS)), mounts)?, racks)?
+        Cluster::found(
+            dir,
+            with_snapshots(plan(&[], nodes.or(Some(VOTERS)), mounts)?, snapshots),
+            racks,
+        )?
     };
     round_trip.map(|round_trip| delay::set(&cluster, round_trip)).transpose()?;
     let (running, stopped): (Vec<_>, Vec<_>) =
@@ -64,6 +70,13 @@ pub fn up(
     ready.inspect(|()| report(&cluster))
 }
 
+/// Once any mount shows them, all do.
+fn with_snapshots(mut members: Vec<Member>, are_wanted: bool) -> Vec<Member> {
+    let are_shown = are_wanted || members.iter().any(|member| member.shows_snapshots);
+    members.iter_mut().for_each(|member| member.shows_snapshots = are_shown && member.mounts);
+    members
+}
+
 /// The members that `--nodes` and `--mounts` ask for, given those that exist.
 fn plan(existing: &[Member], nodes: Option<usize>, mounts: Option<usize>) -> Result<Vec<Member>> {
     let mut members = existing.to_vec();
@@ -78,9 +91,9 @@ fn plan(existing: &[Member], nodes: Option<usize>, mounts: Option<usize>) -> Res
         "a local cluster can have at most {} nodes",
         Cluster::NODES_MAX
     );
-    members.extend(std::iter::repeat_n(Member { stores: true, mounts: true }, new_stores));
+    members.extend(std::iter::repeat_n(Member::mounted(true), new_stores));
     if let Some(mounts) = mounts {
-        members.resize(members.len().max(mounts), Member { stores: false, mounts: true });
+        members.resize(members.len().max(mounts), Member::mounted(false));
         for (node, member) in members.iter_mut().enumerate() {
             member.mounts = node < mounts || !member.stores;
         }
@@ -104,7 +117,8 @@ pub fn add(dir: &Path, count: usize, stores: bool) -> Result<()> {
     let mut cluster = Cluster::open(dir)?;
     let mut members = cluster.members.clone();
     let count = count.min(Cluster::NODES_MAX);
-    members.extend(std::iter::repeat_n(Member { stores, mounts: true }, count));
+    members.extend(std::iter::repeat_n(Member::mounted(stores), count));
+    let members = with_snapshots(members, false);
     let added = cluster.set_members(members)?;
     cluster.save()?;
     drop(lock);
@@ -160,6 +174,7 @@ fn stop(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
 /// keep the directory from being deleted.
 fn unmount_all(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
     const LAYERS_MAX: usize = 1_000;
+    nodes.iter().try_for_each(|node| baton_fuse::unmount_snapshots(&cluster.snapshots(*node)))?;
     for _ in 0..LAYERS_MAX {
         let paths = nodes.iter().map(|node| cluster.mountpoint(*node));
         paths.clone().try_for_each(|path| baton_fuse::unseal(&path))?;
@@ -183,7 +198,7 @@ mod tests {
     /// One letter each: stores and mounts (B), only stores (S), only mounts (W).
     fn letters(members: &[Member]) -> String {
         let letter = |member: &Member| match member {
-            Member { stores: true, mounts: true } => 'B',
+            Member { stores: true, mounts: true, .. } => 'B',
             Member { stores: true, .. } => 'S',
             _ => 'W',
         };

@@ -17,6 +17,17 @@ pub fn table() -> io::Result<HashSet<PathBuf>> {
     Ok(lines.filter_map(|line| line.split(|byte| *byte == b' ').nth(4)).map(unescape).collect())
 }
 
+/// Whether only a part of a file system is mounted here, as by a bind mount or as a subvolume.
+pub fn is_partial(place: &Path) -> io::Result<bool> {
+    let table = fs::read("/proc/self/mountinfo")?;
+    // The last is on top.
+    let root = table.rsplit(|byte| *byte == b'\n').find_map(|line| {
+        let mut fields = line.split(|byte| *byte == b' ').skip(3);
+        fields.next().filter(|_| fields.next().is_some_and(|it| unescape(it) == place))
+    });
+    Ok(root.is_some_and(|it| it != b"/"))
+}
+
 /// Whether the files with this device number are on a BatonFS mount.
 pub fn is_baton(device: u64) -> io::Result<bool> {
     has_type(device, &["fuse.baton", "fuseblk.baton"])

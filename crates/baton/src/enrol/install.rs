@@ -23,6 +23,8 @@ use crate::{
 
 const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7449);
 
+const CHOOSE_SNAPSHOTS: &str = "choose a place with --snapshots, or give --no-snapshots";
+
 /// Where a new node keeps things.
 #[derive(clap::Args)]
 pub struct Place {
@@ -32,11 +34,17 @@ pub struct Place {
     /// Only store, without mounting
     #[arg(long, conflicts_with = "mount")]
     no_mount: bool,
-    /// Where the snapshots appear on this machine, for users to copy old files from
+    /// Where the snapshots appear on this machine, for users to copy old files from [default: the mount point, with -snapshots at its end]
     #[arg(long, value_name = "DIR", conflicts_with = "no_mount", value_parser = typed::path)]
     snapshots: Option<PathBuf>,
+    /// Show no snapshots on this machine, so that its users cannot restore files either
+    #[arg(long, conflicts_with = "snapshots")]
+    no_snapshots: bool,
+    /// Be an NFS gateway: mount only this directory of the tree, for the kernel's NFS server
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["no_mount", "snapshots"], value_parser = config::exported_directory)]
+    export: Option<PathBuf>,
     /// An empty directory on a local disk, for this node's share of the data
-    #[arg(long, value_name = "DIR", default_value = "/var/lib/baton", value_parser = typed::path)]
+    #[arg(long, value_name = "DIR", default_value = config::DEFAULT_DATA_DIR, value_parser = typed::path)]
     data_dir: PathBuf,
     /// Machines with the same label may fail together, so copies are kept apart
     #[arg(long, value_name = "LABEL", value_parser = typed::rack)]
@@ -53,6 +61,19 @@ impl Place {
 
     fn mount(&self) -> Option<&Path> {
         (!self.no_mount).then_some(&self.mount)
+    }
+
+    fn snapshots(&self) -> Result<Option<PathBuf>> {
+        // A gateway cannot show snapshots, and would refuse to start.
+        let is_wanted = !self.no_snapshots && self.export.is_none();
+        let Some(mount) = self.mount().filter(|_| is_wanted) else { return Ok(None) };
+        if let Some(chosen) = &self.snapshots {
+            return Ok(Some(absolute(chosen)?));
+        }
+        let mount = absolute(mount)?;
+        let mut name = mount.file_name().context(CHOOSE_SNAPSHOTS)?.to_owned();
+        name.push("-snapshots");
+        Ok(Some(mount.with_file_name(name)))
     }
 
     pub fn ensure_no_node(&self) -> Result<()> {
@@ -94,9 +115,7 @@ impl Place {
         check_places()?;
         if let Some(mount) = self.mount() {
             powers::check()?;
-            if let Some(snapshots) = &self.snapshots {
-                places::check_snapshots(&self.data_dir, self.config_dir(), mount, snapshots)?;
-            }
+            crate::doctor::vet_mount(self.export.is_some())?;
             let entries = fs::read_dir(mount);
             ensure!(
                 !entries.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotADirectory),
@@ -108,6 +127,19 @@ impl Place {
                 "{} is not empty, and the tree would hide its files; choose another with --mount",
                 mount.display()
             );
+            if let Some(snapshots) = &self.snapshots()? {
+                places::check_snapshots(&self.data_dir, self.config_dir(), mount, snapshots)?;
+                // A dead mount of snapshots gives another error, and will be replaced.
+                let is_taken = match fs::read_dir(snapshots) {
+                    Ok(mut entries) => entries.next().is_some(),
+                    Err(error) => error.kind() == ErrorKind::NotADirectory,
+                };
+                ensure!(
+                    !is_taken,
+                    "{} is no empty directory; {CHOOSE_SNAPSHOTS}",
+                    snapshots.display()
+                );
+            }
         }
         Credentials::ensure_none_in(self.config_dir())
             .context("the configuration file needs a directory of its own")?;
@@ -155,7 +187,8 @@ impl Place {
         let (listen, data_dir) = (listen_address(&me.endpoint), absolute(&self.data_dir)?);
         let config = Config {
             mount,
-            snapshots: self.snapshots.as_ref().map(absolute).transpose()?,
+            export: self.export.clone(),
+            snapshots: self.snapshots()?,
             rack: self.rack.clone(),
             http: Some(Local(WEB_ADDRESS)),
             ..Config::new(me.endpoint.clone(), listen, data_dir, seeds.clone())
@@ -170,8 +203,23 @@ impl Place {
         let _ = self.mount().map(baton_fuse::unseal);
     }
 
+    fn warn_of_shared_disk(&self) {
+        let identity = Credentials::load(self.config_dir()).and_then(|it| it.identity());
+        if identity.is_ok_and(|it| it.rights == Rights::Storage)
+            && places::shares_file_system(&self.data_dir).unwrap_or(false)
+        {
+            eprintln!(
+                "Warning: {} shares its file system with other files. If other programs fill the \
+                 disks of three storage nodes, the tree refuses new data, and can stop until space \
+                 is freed. Give the data directory a file system of its own if you can.",
+                self.data_dir.display()
+            );
+        }
+    }
+
     /// Starts the packaged service if there is one, and otherwise says how to start the node.
     pub fn start(&self) -> Result<ExitCode> {
+        self.warn_of_shared_disk();
         let systemctl = |verb| {
             let output = Command::new("systemctl").args([verb, "baton.service"]).output();
             output.is_ok_and(|output| output.status.success())

@@ -21,9 +21,6 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 /// Call it once this node's own mount has ended. `began` is when the node was told to stop.
 pub async fn await_stopping_mounts(admin: &Admin, began: Time) {
     let host = admin.rpc.host();
-    if host.level().get() < IsStopping::LEVEL {
-        return;
-    }
     // Before the first of the others leaves.
     let Some(mounts) = live_mounts(admin).await.filter(|it| !it.is_empty()) else { return };
     host.sleep_until(began + SPREAD).await;

@@ -32,9 +32,7 @@ use tokio::sync::watch;
 use super::{
     company,
     control::{self, Answerer, Request},
-    port, signals,
-    successor::{self, Consent},
-    unit,
+    port, signals, successor, unit,
 };
 use crate::admin::Admin;
 
@@ -64,6 +62,7 @@ pub struct Node {
     pub orders: mpsc::Sender<Order>,
     pub stores: bool,
     pub mountpoint: Option<PathBuf>,
+    pub exclusion: baton_client::Exclusion,
     pub owner: u64,
     /// What a successor must agree with.
     pub account: successor::Account,
@@ -175,31 +174,28 @@ impl Node {
     /// Returns only if the node goes on as it was.
     async fn reload(&self, binary: Option<PathBuf>) -> anyhow::Error {
         let binary = binary.unwrap_or_else(|| self.binary.clone());
-        let consent = match self.make_way_for(&binary).await {
-            Ok(consent) => consent,
-            Err(error) => {
-                tracing::error!("not reloading, and carrying on as before: {error:#}");
-                return error;
-            }
-        };
+        if let Err(error) = self.make_way_for(&binary).await {
+            tracing::error!("not reloading, and carrying on as before: {error:#}");
+            return error;
+        }
         tracing::info!(binary = %binary.display(), "reloading");
         let proofs = self.rpc.host().timeout(LAST_SYNC_LIMIT, self.succession.bequeath()).await;
-        successor::become_it(&binary, consent, &self.port, &proofs.unwrap_or_default())
+        successor::become_it(&binary, &self.port, &proofs.unwrap_or_default())
     }
 
-    async fn make_way_for(&self, binary: &Path) -> Result<Consent> {
+    async fn make_way_for(&self, binary: &Path) -> Result<()> {
         ensure!(!self.is_stand_in, successor::STANDING_IN);
         self.probe_disk().await?;
         let (binary, account, mountpoint) =
             (binary.to_owned(), self.account.at(*self.level.borrow()), self.mountpoint.clone());
         let vet = move || successor::vet(&binary, &account, mountpoint.as_deref());
-        let consent = self.rpc.host().blocking(vet).await?;
+        self.rpc.host().blocking(vet).await?;
         if self.stores {
             self.await_other_voters().await?;
         }
         // Those steps can take half a minute.
         self.probe_disk().await?;
-        self.hand_over().await.map(|()| consent)
+        self.hand_over().await
     }
 
     /// A group with no vote to spare would pause for the reload, and would stop if the successor

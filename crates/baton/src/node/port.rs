@@ -30,7 +30,7 @@ const VARIABLE: &str = "BATON_PORT";
 pub async fn deposit(listener: Weak<TcpListener>, mut level: watch::Receiver<Level>) {
     // Until then the machine may go back to a release that could not start beside it.
     if env::var_os("NOTIFY_SOCKET").is_some()
-        && level.wait_for(|level| *level >= Level(8)).await.is_ok()
+        && level.wait_for(|level| *level >= Level::SERVED).await.is_ok()
         && let Some(listener) = listener.upgrade()
     {
         match placeholder_beside(&listener) {

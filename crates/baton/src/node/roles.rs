@@ -36,7 +36,7 @@ pub fn start_storage(
     let mut shard = baton_shard::Config::default();
     shard.consensus.succession = succession;
     if let Some(size) = config.memory.metadata_cache {
-        shard.consensus.cache_bytes = size.0;
+        (shard.consensus.cache_bytes, shard.consensus.row_cache_bytes) = (size.0 / 2, size.0 / 2);
     }
     let storage = Storage { council, shard };
     let roles = start_storage_roles(machine, storage.clone())?;
@@ -172,11 +172,13 @@ pub fn start_mount(
     machine: &Machine,
     options: baton_fuse::Options,
     orders: Receiver<baton_fuse::Order>,
+    exclusion: baton_client::Exclusion,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let mut client = baton_client::Config::new(
         config.seeds_for(machine.identity()),
         config.endpoint.as_str().into(),
     );
+    client.exclusion = exclusion;
     client.records_seeds = machine.identity().rights != Rights::Storage;
     if let Some(size) = config.memory.dirty {
         client.dirty_bytes = size.0;

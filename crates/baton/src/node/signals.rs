@@ -22,7 +22,7 @@ pub fn block() -> io::Result<()> {
     Ok(obeyed().thread_block()?)
 }
 
-/// For a program that a node starts, or becomes, since that inherits the mask.
+/// For a program that a node starts, since that inherits the mask.
 pub fn unblock() {
     obeyed().thread_unblock().expect("the set is valid");
 }
@@ -35,14 +35,6 @@ pub fn arrivals() -> io::Result<impl Stream<Item = Signal>> {
         let signal = queue.async_io(Interest::READABLE, take).await.ok()?;
         Some((signal, queue))
     }))
-}
-
-/// Drops a pending `SIGHUP`, and gives whether any other signal is pending. That stays so.
-pub fn is_end_pending() -> io::Result<bool> {
-    let queue = queue()?;
-    let end = std::iter::from_fn(|| take(&queue).ok()).find(|it| *it != Signal::SIGHUP);
-    nix::sys::signal::kill(nix::unistd::Pid::this(), end)?;
-    Ok(end.is_some())
 }
 
 fn queue() -> io::Result<SignalFd> {

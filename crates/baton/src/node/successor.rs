@@ -18,9 +18,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use baton_council::{Proof, Succession};
 use baton_os::{Credentials, Machine};
-use baton_wire::Level;
+use baton_wire::{Level, Unserved};
 
-use super::{Args, control, port, signals};
+use super::{Args, control, port};
 use crate::config::Config;
 
 /// The runbook quotes this.
@@ -30,7 +30,7 @@ pub const STANDING_IN: &str = "the new daemon did not start, so the previous one
 /// It works even when an upgrade has replaced the file that this process was started from.
 const THIS_BINARY: &str = "/proc/self/exe";
 const CONSENT: &str = "could succeed";
-/// Asks a binary on trial to add [`TAKES_BLOCKED_SIGNALS`], which older predecessors would take for a refusal.
+/// Release 0.3.1 sets this for a binary on trial, and unblocks its signals unless that adds [`TAKES_BLOCKED_SIGNALS`].
 const SIGNALS_VARIABLE: &str = "BATON_BLOCKS_SIGNALS";
 const TAKES_BLOCKED_SIGNALS: &str = " with signals blocked";
 const WIRE_VERSION: &str = "wire version";
@@ -46,13 +46,6 @@ const PROOFS_VARIABLE: &str = "BATON_LOG_PROOFS";
 
 type Plan = (Vec<String>, String);
 
-/// What a binary that could take over has said of itself.
-#[derive(Clone, Copy)]
-pub struct Consent {
-    /// Releases up to 0.3.0 would never get a signal that they were started with blocked.
-    takes_blocked_signals: bool,
-}
-
 /// What must stay the same through a reload.
 #[derive(Clone)]
 pub struct Account([(&'static str, String); 5]);
@@ -60,10 +53,12 @@ pub struct Account([(&'static str, String); 5]);
 impl Account {
     pub fn new(config: &Config, credentials: &Credentials) -> Self {
         let mountpoint = config.mount.as_deref().unwrap_or(Path::new("none"));
+        // Releases that know nothing of exports must agree about any other mount.
+        let export = config.export.as_ref().map(|it| format!(" (exporting {})", it.display()));
         Self([
             (WIRE_VERSION, baton_wire::WIRE_VERSION.to_string()),
             ("certificate", format!("{:016x}", control::owner(credentials))),
-            ("mountpoint", mountpoint.display().to_string()),
+            ("mountpoint", mountpoint.display().to_string() + &export.unwrap_or_default()),
             ("mount options", config.mount_options.to_string()),
             ("data directory", config.data_dir.display().to_string()),
         ])
@@ -71,9 +66,11 @@ impl Account {
 
     /// As JSON, with the formats that this release writes in a cluster of this level.
     pub fn at(&self, level: Level) -> String {
+        // A node that knows of no such level yet has no mount to hand over.
+        let level = level.written().max(Level::SERVED);
         let formats = [
-            (DISK_FORMAT, level.written().to_string()),
-            ("handover format", baton_fuse::handover_format(level.written()).to_string()),
+            (DISK_FORMAT, level.to_string()),
+            ("handover format", baton_fuse::handover_format(level).to_string()),
         ];
         serde_json::Value::from_iter(self.0.iter().cloned().chain(formats)).to_string()
     }
@@ -83,8 +80,9 @@ impl Account {
 pub fn vet_self(config: &Config, credentials: &Credentials, theirs: &str) -> Result<ExitCode> {
     Machine::without_disk(credentials)?;
     let theirs: BTreeMap<String, String> = serde_json::from_str(theirs)?;
-    let level = theirs.get(DISK_FORMAT).and_then(|it| it.parse().ok()).map_or(Level::FIRST, Level);
-    let ours = Account::new(config, credentials).at(level.max(Level::FIRST).max(Level::OLDEST));
+    let level = theirs.get(DISK_FORMAT).and_then(|it| it.parse().ok()).map_or(Level::SERVED, Level);
+    ensure!(level >= Level::SERVED, Unserved(level));
+    let ours = Account::new(config, credentials).at(level);
     let ours: BTreeMap<String, String> = serde_json::from_str(&ours)?;
     // Each has its own remedy, and that for one is harmful if another differs too.
     let changes = theirs.iter().filter_map(|(fact, old)| {
@@ -104,13 +102,12 @@ pub fn vet_self(config: &Config, credentials: &Credentials, theirs: &str) -> Res
 }
 
 /// Fails unless the binary starts, with our arguments, and says that it could take over. It blocks.
-pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<Consent> {
+pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<()> {
     let name = binary.display();
     let real = fs::canonicalize(binary).with_context(|| format!("cannot find {name}"))?;
     ensure!(mountpoint.is_none_or(|it| !real.starts_with(it)), "{name} is on the mount itself");
     let mut trial = Command::new(binary);
     trial.args(env::args_os().skip(1)).arg("--could-succeed").arg(account);
-    trial.env(SIGNALS_VARIABLE, "1");
     trial.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut trial = trial.spawn().with_context(|| format!("cannot run {name}"))?;
     let deadline = Instant::now() + VET_LIMIT;
@@ -123,23 +120,13 @@ pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<Co
     }
     let output = trial.wait_with_output()?;
     let (status, complaint) = (output.status, String::from_utf8_lossy(&output.stderr));
-    let addition = output.stdout.trim_ascii().strip_prefix(CONSENT.as_bytes());
-    let consents = status.success() && addition.is_some();
+    let consents = status.success() && output.stdout.trim_ascii().starts_with(CONSENT.as_bytes());
     ensure!(consents, "{name} cannot take over ({status}): {}", complaint.trim());
-    Ok(Consent { takes_blocked_signals: addition == Some(TAKES_BLOCKED_SIGNALS.as_bytes()) })
+    Ok(())
 }
 
 /// Keeps the pid, and so whatever watches over it, the port, and the signals that are pending.
-pub fn become_it(mut binary: &Path, consent: Consent, port: &TcpListener, proofs: &[Proof]) -> ! {
-    if !consent.takes_blocked_signals {
-        // The same releases would leave it a zombie.
-        baton_fuse::dismiss_sentry();
-        match signals::is_end_pending() {
-            // The mount has been handed over, so it takes another daemon to end it.
-            Ok(true) => binary = Path::new(THIS_BINARY),
-            _ => signals::unblock(),
-        }
-    }
+pub fn become_it(binary: &Path, port: &TcpListener, proofs: &[Proof]) -> ! {
     let mut successor = Command::new(binary);
     successor.env(PROOFS_VARIABLE, serde_json::json!([std::process::id(), proofs]).to_string());
     if let Err(error) = port::bequeath(port, &mut successor) {

@@ -69,7 +69,10 @@ impl Site {
                 Response::ok(metrics::TYPE, metrics::of_node(&self.machine, healthy, activity))
             }
             "/metrics/cluster" => match self.status().await {
-                Ok(status) => Response::ok(metrics::TYPE, metrics::of_cluster(&status)),
+                Ok(status) => {
+                    let map = self.admin.map().await.unwrap_or_default();
+                    Response::ok(metrics::TYPE, metrics::of_cluster(&status, &map))
+                }
                 Err(why) => Response::unavailable(why),
             },
             "/overview.json" => match self.status().await {

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use baton_client::CACHED_FILES;
 use baton_fuse::SnapshotMount;
 use baton_host::{Either, race};
+use baton_wire::timing::WINDOW;
 use rustix::stdio::{dup2_stderr, dup2_stdout};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -62,6 +63,9 @@ async fn serve(admin: &Admin, args: &Args, is_detached: bool) -> Result<()> {
     let (mut terminated, mut interrupted) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     crate::places::make_directory(dir)?;
+    // The mount answers only while it has heard, within a window, that the snapshot is still there.
+    let follower = reader.clone();
+    admin.rpc.host().spawn(async move { match follower.follow_map(WINDOW / 3).await {} });
     let mounting = async {
         ensure!(fs::read_dir(dir)?.next().is_none(), "it is not empty");
         let config = target.config()?;

@@ -19,8 +19,8 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// The time between snapshots, such as 90s, 5m or 12h
-    #[arg(long, value_name = "TIME", value_parser = interval)]
+    /// The time between snapshots, such as 90s, 5m, 12h or 1d
+    #[arg(long, value_name = "TIME", value_parser = baton_durations::time)]
     every: Option<Duration>,
     /// Keep the latest N
     #[arg(long, value_name = "N")]
@@ -37,11 +37,6 @@ pub struct Args {
     /// Undo --off
     #[arg(long)]
     on: bool,
-}
-
-fn interval(text: &str) -> Result<Duration, &'static str> {
-    let parsed = text.parse::<SignedDuration>().and_then(Duration::try_from);
-    parsed.map_err(|_| "write a time with its unit, such as 90s, 5m or 12h")
 }
 
 pub fn run(args: &Args) -> Result<()> {

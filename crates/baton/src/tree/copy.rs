@@ -155,7 +155,7 @@ pub fn compare_attributes(original: &Held, copy: &Held) -> io::Result<()> {
 
 /// Only root can give files away. Others' copies may have another owner or group, but not where
 /// that gives anyone a right.
-fn access_difference(original: &Held, copy: &Held) -> Option<&'static str> {
+fn owner_difference(original: &Held, copy: &Held) -> Option<&'static str> {
     let (wanted, found, mode) = (&original.metadata, &copy.metadata, original.mode);
     let runs_as = |bit| wanted.is_file() && mode & bit != 0;
     let owner_counts = keeps_owners() || runs_as(libc::S_ISUID);
@@ -166,10 +166,17 @@ fn access_difference(original: &Held, copy: &Held) -> Option<&'static str> {
     let differences = [
         (owner_counts && wanted.uid() != found.uid(), "owner, which only root can set"),
         (group_counts && wanted.gid() != found.gid(), "group, which only root or a member can set"),
-        (mode != found.mode(), "mode"),
-        (original.xattrs != copy.xattrs, "access control list or extended attribute"),
     ];
     differences.into_iter().find_map(|(differs, what)| differs.then_some(what))
+}
+
+fn access_difference(original: &Held, copy: &Held) -> Option<&'static str> {
+    let differences = [
+        (original.mode != copy.metadata.mode(), "mode"),
+        (original.xattrs != copy.xattrs, "access control list or extended attribute"),
+    ];
+    let other = differences.into_iter().find_map(|(differs, what)| differs.then_some(what));
+    owner_difference(original, copy).or(other)
 }
 
 fn keeps_owners() -> bool {
@@ -228,6 +235,11 @@ pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
         }
         copy = copy.look_again()?;
     }
+    let refusal = |what| io::Error::other(format!("its copy would have another {what}"));
+    // The list and the mode would open the copy to the wrong group, if only for a moment.
+    if let Some(what) = owner_difference(original, &copy) {
+        return Err(refusal(what));
+    }
     extended_attributes(original, &copy)?;
     if !wanted.is_symlink() && (original.mode != copy.mode || original.xattrs != copy.xattrs) {
         chmod(&to, Mode::from_raw_mode(original.mode))?;
@@ -235,7 +247,7 @@ pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
     times(original, &copy)?;
     let copy = copy.look_again()?;
     match access_difference(original, &copy) {
-        Some(what) => Err(io::Error::other(format!("its copy would have another {what}"))),
+        Some(what) => Err(refusal(what)),
         None => Ok(copy),
     }
 }
@@ -252,7 +264,9 @@ pub fn times(Held { metadata: wanted, .. }: &Held, copy: &Held) -> io::Result<()
 fn extended_attributes(original: &Held, copy: &Held) -> io::Result<()> {
     let (to, found) = (copy.path(), &copy.xattrs);
     let cannot = |verb, name, error| {
-        io::Error::other(format!("cannot {verb} {}: {error}", baton_wire::printable(name)))
+        // That is how the tree's first access control list is refused.
+        let hint = if error == Errno::AGAIN { "; see `baton status`" } else { "" };
+        io::Error::other(format!("cannot {verb} {}: {error}{hint}", baton_wire::printable(name)))
     };
     for name in found.keys().filter(|name| !original.xattrs.contains_key(*name)) {
         removexattr(&to, &name[..]).map_err(|error| cannot("remove", name, error))?;

@@ -102,6 +102,7 @@ fn plan<'a>(args: &Args, path: &'a Path) -> Result<Job<'a>> {
     } else {
         let is_one_name = args.sources.len() == 1 && (kind.is_dir() || !has_slash(&to));
         ensure!(is_one_name, "{to:?} is not a directory");
+        crate::typed::check_name_of_copy(path, &to)?;
     }
     let (parent, name) = split(&to);
     let to_dir = Directory::at(parent).with_context(|| format!("cannot find {parent:?}"))?;

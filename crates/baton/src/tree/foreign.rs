@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use super::{held::Xattrs, nfs4_acl::Acl};
 
 pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
-const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
+const DEFAULT_ACL: &[u8] = baton_wire::acl::DEFAULT_LIST;
 const NFS4_ACL: &[u8] = b"system.nfs4_acl";
 /// The same after a word of flags.
 const NFS4_DACL: &[u8] = b"system.nfs4_dacl";
@@ -79,12 +79,26 @@ fn posix_list(permissions: u32) -> Vec<u8> {
 pub struct Tally {
     by_name: BTreeMap<Vec<u8>, u64>,
     narrowed: u64,
+    with_acls: u64,
 }
 
 impl Tally {
     pub fn add(&mut self, left: &LeftBehind) {
         left.names.iter().for_each(|name| *self.by_name.entry(name.clone()).or_default() += 1);
         self.narrowed += u64::from(left.is_narrowed);
+    }
+
+    /// Counts what is brought along.
+    pub fn add_acls(&mut self, xattrs: &Xattrs) {
+        let has_list = xattrs.iter().any(|(name, value)| baton_wire::acl::is_extended(name, value));
+        self.with_acls += u64::from(has_list);
+    }
+
+    pub fn print_acls(&self) {
+        if self.with_acls > 0 {
+            let (count, cost) = (HumanCount(self.with_acls), crate::acls::COST);
+            println!("{count} files and directories came with access control lists. {cost}");
+        }
     }
 
     pub fn print(&self) {

@@ -35,12 +35,13 @@ use super::{
     held::{Held, Identity},
     is_same, is_within, lock, provenance,
 };
-use crate::dev::mounts;
+use crate::{dev::mounts, typed};
 
 /// A temporary name is this and 32 random hexadecimal digits.
 const DRAFT: &str = ".baton-import-";
 /// Another import takes our drafts for leftovers, but clears each directory only once.
 const DRAFT_TRIES: usize = 8;
+const JOBS: usize = 32;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -71,7 +72,7 @@ pub struct Args {
     #[arg(long)]
     no_hidden_acls: bool,
     /// How many files to copy at once
-    #[arg(long, short, default_value_t = 32)]
+    #[arg(long, short, default_value_t = JOBS)]
     jobs: usize,
 }
 
@@ -88,6 +89,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         ensure_lists_show(&original)
             .with_context(|| format!("cannot import {}", from.display()))?;
     }
+    if let Some(parent) = args.destination.parent() {
+        typed::check_path(parent, parent).map_err(anyhow::Error::msg)?;
+    }
+    typed::check_name_of_copy(&args.source, &args.destination)?;
     let wanted = std::path::absolute(&args.destination)?;
     let missing = wanted.parent().zip(wanted.file_name()).filter(|_| !wanted.exists());
     let (mut to, mut top) = find(missing.map_or(&wanted, |(parent, _)| parent))?;
@@ -104,38 +109,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         top = directory_in(&top, name).with_context(|| format!("cannot make {}", to.display()))?;
     }
 
-    baton_os::raise_file_limit();
-    let (left_behind, unread) = (Mutex::default(), AtomicU64::new(0));
-    let pass = Pass::run(Progress::Bytes(std::slice::from_ref(&from)), args.jobs, |pass| {
-        let (first_copies, links, originals) = Default::default();
-        let import = Import {
-            pass,
-            from: &from,
-            top: &top,
-            verifies: args.verify,
-            clocks: provenance::Clocks::default(),
-            vets_mounts,
-            left_behind: &left_behind,
-            unread: &unread,
-            first_copies,
-            links,
-            originals,
-        };
-        import.account_for(&from, &original);
-        let outcome = top.child(".".as_ref()).and_then(|copy| match args.check {
-            true => import.check(&from, &original, &copy),
-            false => import.directory(&from, &original, copy),
-        });
-        pass.note(&from, outcome);
-        let mut links = Vec::from_iter(lock(&import.links).drain().filter(|it| it.1.len() > 1));
-        links.iter_mut().for_each(|(_, names)| names.sort());
-        pass.each(
-            &links,
-            |(_, names)| names[0].path.clone(),
-            |(identity, names)| import.rejoin(&original, *identity, names),
-        );
-    })?;
+    let options =
+        Options { checks: args.check, verifies: args.verify, vets_mounts, jobs: args.jobs };
+    let (pass, Totals { left_behind, unread, .. }) = walk((&from, &original), &top, options)?;
     lock(&left_behind).print();
+    if !args.check {
+        lock(&left_behind).print_acls();
+    }
     if let count @ 1.. = unread.into_inner() {
         println!(
             "{} files show no change, and were not read. --verify reads them too.",
@@ -143,6 +123,65 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         );
     }
     Ok(pass.summarize(if args.check { "Checked" } else { "Imported" }))
+}
+
+/// Fills a new directory. Gives the pass, and how many directories it has copied.
+pub(super) fn into_new(source: (&Path, &Held), top: &Held) -> Result<(Pass, u64)> {
+    let options = Options { checks: false, verifies: false, vets_mounts: false, jobs: JOBS };
+    walk(source, top, options).map(|(pass, totals)| (pass, totals.directories.into_inner()))
+}
+
+struct Options {
+    checks: bool,
+    verifies: bool,
+    vets_mounts: bool,
+    jobs: usize,
+}
+
+#[derive(Default)]
+struct Totals {
+    left_behind: Mutex<Tally>,
+    /// How many earlier copies were judged by their attributes alone.
+    unread: AtomicU64,
+    directories: AtomicU64,
+}
+
+fn walk(
+    (from, original): (&Path, &Held),
+    top: &Held,
+    Options { checks, verifies, vets_mounts, jobs }: Options,
+) -> Result<(Pass, Totals)> {
+    baton_os::raise_file_limit();
+    let totals = Totals::default();
+    let pass = Pass::run(Progress::Bytes(&[from.into()]), jobs, |pass| {
+        let (first_copies, links, originals) = Default::default();
+        let import = Import {
+            pass,
+            from,
+            top,
+            verifies,
+            clocks: provenance::Clocks::default(),
+            vets_mounts,
+            totals: &totals,
+            first_copies,
+            links,
+            originals,
+        };
+        import.account_for(from, original);
+        let outcome = top.child(".".as_ref()).and_then(|copy| match checks {
+            true => import.check(from, original, &copy),
+            false => import.directory(from, original, copy),
+        });
+        pass.note(from, outcome);
+        let mut links = Vec::from_iter(lock(&import.links).drain().filter(|it| it.1.len() > 1));
+        links.iter_mut().for_each(|(_, names)| names.sort());
+        pass.each(
+            &links,
+            |(_, names)| names[0].path.clone(),
+            |(identity, names)| import.rejoin(original, *identity, names),
+        );
+    })?;
+    Ok((pass, totals))
 }
 
 /// The first name of an inode that was copied, its ctime then, and which inode its copy is, unless that failed.
@@ -169,9 +208,7 @@ struct Import<'a> {
     verifies: bool,
     clocks: provenance::Clocks,
     vets_mounts: bool,
-    left_behind: &'a Mutex<Tally>,
-    /// How many earlier copies were judged by their attributes alone.
-    unread: &'a AtomicU64,
+    totals: &'a Totals,
     /// For originals that have several names.
     first_copies: Mutex<HashMap<Identity, FirstCopy>>,
     links: Mutex<HashMap<Identity, Vec<LinkName>>>,
@@ -204,7 +241,8 @@ impl Import<'_> {
     }
 
     fn account_for(&self, path: &Path, original: &Held) {
-        lock(self.left_behind).add(&original.left_behind);
+        lock(&self.totals.left_behind).add(&original.left_behind);
+        lock(&self.totals.left_behind).add_acls(&original.xattrs);
         if original.left_behind.is_narrowed {
             self.pass.tell(path, NARROWED);
         }
@@ -212,6 +250,7 @@ impl Import<'_> {
 
     fn directory(&self, path: &Path, original: &Held, copy: Held) -> io::Result<()> {
         self.ensure_in_cluster(&copy)?;
+        self.totals.directories.fetch_add(1, Relaxed);
         let names = copy.names()?;
         // A user who may rename a directory of another's can put their own, or a public one, under
         // its name. Its copy must not be opened to them while the other's files are still in it.
@@ -263,7 +302,7 @@ impl Import<'_> {
             && (!reads || compare(&copy).is_ok())
             && self.stands_for(&copy, original)
         {
-            self.unread.fetch_add((!reads).into(), Relaxed);
+            self.totals.unread.fetch_add((!reads).into(), Relaxed);
             self.count_bytes(original);
             if is_in_doubt {
                 provenance::record(original, &copy)?;

@@ -61,7 +61,9 @@ fn find(args: &Args, path: &Path) -> Result<Option<(Directory, FileType)>> {
     let (dir, name) = split(path);
     ensure!(name != "." && name != "..", "give the directory by its own name");
     let (kind, dir) = match Directory::at(dir).and_then(|dir| Ok((dir.kind_of(name)?, dir))) {
-        Err(error) if args.force && error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if args.force && error.kind() == io::ErrorKind::NotFound => {
+            return crate::typed::check_absence(path).map(|()| None);
+        }
         found => found?,
     };
     ensure!(mounts::is_baton(dir.metadata()?.dev())?, "it is not inside a BatonFS mount");

@@ -21,7 +21,7 @@ use rustix::{
 
 use crate::{
     Blind, Cluster, aio_write, appender,
-    common::{SHARD_REQUESTS, rise_of, signals::signal},
+    common::{SHARD_REQUESTS, rise_of, signals::signal, within, write_once},
     rings::Ring,
     save,
 };
@@ -308,7 +308,7 @@ fn hidden_writes_are_not_refused_for_changes_from_before_the_open() {
         fs::metadata(&here).unwrap();
     }
     let file = File::options().write(true).open(&here).unwrap();
-    (0..100).for_each(|at| file.write_all_at(&[1; 500], at * 500).unwrap());
+    (0..100).for_each(|at| assert_eq!(file.write_at(&[1; 500], at * 500).unwrap(), 500));
     file.sync_all().unwrap();
     assert!(fs::read(&there).unwrap() == [1; 50_000]);
 }
@@ -337,13 +337,36 @@ fn a_hidden_append_that_begins_during_a_lapse_need_not_be_made_again() {
 fn appends_that_overlap_in_time_leave_different_positions() {
     let cluster = Cluster::up();
     let logs = [1, 2].map(|node| appender(&cluster.mount(node).join("f")));
-    let append = |mut log: &File| log.write_all(b"x").and_then(|()| log.stream_position()).unwrap();
+    let append =
+        |mut log: &File| write_once(log, b"x").and_then(|()| log.stream_position()).unwrap();
     let mut positions = thread::scope(|scope| {
         let run = |log| scope.spawn(move || Vec::from_iter((0..200).map(|_| append(log))));
         logs.each_ref().map(run).map(|it| it.join().unwrap()).concat()
     });
     positions.sort();
     assert!(positions.into_iter().eq(1..=400));
+}
+
+#[test]
+fn an_append_just_after_overlapping_ones_gets_its_true_position() {
+    let cluster = Cluster::up();
+    let logs = [0, 1, 2].map(|node| appender(&cluster.mount(node).join("f")));
+    let mut end = 0;
+    for round in 0..120 {
+        let (racers, start) = (&logs[..2 + round % 2], &Barrier::new(2 + round % 2));
+        thread::scope(|scope| {
+            for log in racers {
+                scope.spawn(move || {
+                    start.wait();
+                    (0..2).for_each(|_| write_once(log, b"x").unwrap());
+                });
+            }
+        });
+        end += 2 * racers.len() as u64 + 1;
+        let mut log = &logs[round % 3];
+        write_once(log, b"y").unwrap();
+        assert_eq!(log.stream_position().unwrap(), end, "round {round}");
+    }
 }
 
 fn take_turns(open: fn(&Path) -> File, flags: i32) {
@@ -391,7 +414,7 @@ fn the_position_after_an_append_is_the_end_of_its_record() {
     let cluster = Cluster::up();
     let [mut mine, mut theirs] = [1, 2].map(|node| appender(&cluster.mount(node).join("f")));
     theirs.write_all(b"theirs\n").unwrap();
-    mine.write_all(b"mine\n").unwrap();
+    write_once(&mine, b"mine\n").unwrap();
     let position = mine.stream_position().unwrap();
     assert_eq!(fs::read(cluster.mount(0).join("f")).unwrap(), b"theirs\nmine\n");
     assert_eq!(position, 12);
@@ -404,7 +427,7 @@ fn a_node_that_only_appends_learns_each_new_end_without_asking_and_each_lower_on
     let (mut mine, mut fewest) = (appender(&here), u64::MAX);
     for _ in 0..20 {
         let mut position_after_append =
-            || mine.write_all(b"m").and_then(|()| mine.stream_position()).unwrap();
+            || write_once(&mine, b"m").and_then(|()| mine.stream_position()).unwrap();
         appender(&there).set_len(1).unwrap();
         assert_eq!(position_after_append(), 2);
         save(&there, b"abc");
@@ -470,4 +493,53 @@ fn a_rings_write_at_the_old_end_is_not_refused() {
         ring.write(b"MINE", 0, flags).unwrap();
         assert_eq!(fs::read_to_string(&there).unwrap(), expected);
     }
+}
+
+#[test]
+fn a_lone_append_finds_the_end_after_the_last_one_raced_a_truncation() {
+    append_after_a_race(File::sync_all);
+}
+
+#[test]
+fn an_append_finds_the_end_straight_after_one_that_raced_a_truncation() {
+    append_after_a_race(|_| Ok(()));
+}
+
+fn append_after_a_race(between: fn(&File) -> std::io::Result<()>) {
+    let cluster = Cluster::up();
+    let [here, there] = [2, 1].map(|node| cluster.mount(node).join("log"));
+    fs::write(&here, "").unwrap();
+    let mut log = File::options().append(true).open(&here).unwrap();
+    for round in 0..300 {
+        log.write_all(&[b'x'; 5000]).and_then(|()| log.sync_all()).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| File::create(&there).unwrap().sync_all().unwrap());
+            // Each round has the append meet another part of the truncation.
+            thread::sleep(Duration::from_micros(round % 50 * 80));
+            log.write_all(b"racing\n").unwrap();
+        });
+        between(&log).and_then(|()| log.write_all(b"alone\n")).unwrap();
+        let position = log.stream_position().unwrap();
+        log.sync_all().unwrap();
+        assert_eq!(position, fs::metadata(&there).unwrap().len(), "a lone append's position");
+    }
+}
+
+#[test]
+fn another_node_knows_the_end_of_an_append_that_a_quota_has_cut_short() {
+    let cluster = Cluster::up();
+    cluster.sh("mkdir mnt/0/show; baton quota set mnt/0/show --bytes 1200K");
+    let path = |node| cluster.mount(node).join("show/log");
+    let [mut first, mut second] = [1, 2].map(|node| appender(&path(node)));
+    let (record, mut short) = (vec![b'x'; 1_500_000], 0);
+    for _ in 0..10 {
+        File::create(path(0)).unwrap().sync_all().unwrap();
+        // The quota gives its room back a little later.
+        let count = within(Duration::from_secs(30), || first.write(&record).ok());
+        if second.write_all(b"alone\n").is_ok() {
+            assert_eq!(second.stream_position().unwrap(), count as u64 + 6);
+            short += usize::from(count < record.len());
+        }
+    }
+    assert!(short > 0, "no append was cut short");
 }

@@ -3,13 +3,17 @@
 use std::{
     fs::{self, File},
     io::{IoSlice, Write},
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     ptr,
+    time::Duration,
 };
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Cluster, appender};
+use crate::{
+    Cluster, appender,
+    common::{SHARD_REQUESTS, rise_of, within},
+};
 
 const RECORD: [u8; 600] = [b'x'; 600];
 
@@ -114,4 +118,53 @@ fn an_fsync_fails_once_if_another_nodes_stores_have_died_with_it() {
     kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
     assert_eq!(other.sync_all().unwrap_err().raw_os_error(), Some(libc::EIO));
     other.sync_all().unwrap();
+}
+
+#[test]
+fn a_writer_is_told_once_of_another_nodes_lost_stores_unless_it_appends() {
+    let cluster = Cluster::up();
+    let (path, daemon) = (cluster.mount(2).join("word"), cluster.pid(1) as i32);
+    let (word, _reader) = Word::store(&cluster);
+    let (writer, mut log) = (File::options().write(true).open(&path).unwrap(), appender(&path));
+    writer.write_all_at(b"w", 1).unwrap();
+    log.write_all(b"l").and_then(|()| log.sync_all()).unwrap();
+    word.set(b'c');
+    kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+    log.sync_all().unwrap();
+    assert_eq!(fs::read(cluster.mount(3).join("word")).unwrap(), b"bwl");
+    cluster.dev("reload", &["2"]);
+    assert_eq!(writer.sync_all().unwrap_err().raw_os_error(), Some(libc::EIO));
+    writer.sync_all().unwrap();
+}
+
+/// The end of the other node's session recalls nothing that this one has cached.
+#[test]
+fn a_writer_that_opens_a_file_after_taking_a_dead_nodes_lock_is_told_of_no_lost_stores() {
+    let cluster = Cluster::up();
+    let (path, daemon) = (cluster.mount(0).join("word"), cluster.pid(1) as i32);
+    let [theirs, ours] = [1, 0].map(|node| File::create(cluster.mount(node).join("lock")).unwrap());
+    theirs.lock().unwrap();
+    let (_word, reader) = Word::store(&cluster);
+    reader.sync_all().unwrap();
+    within(Duration::from_secs(60), || {
+        (rise_of(&cluster, SHARD_REQUESTS, || drop(File::open(&path).unwrap())) == 0).then_some(())
+    });
+    kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+    ours.lock().unwrap();
+    let writer = File::options().write(true).open(&path).unwrap();
+    writer.write_all_at(b"w", 1).unwrap();
+    writer.sync_all().unwrap();
+    assert_eq!(fs::read(cluster.mount(3).join("word")).unwrap(), b"bw");
+}
+
+#[test]
+fn a_long_append_beside_another_nodes_writer_outlives_its_node() {
+    let cluster = Cluster::up();
+    let (path, daemon) = (|node| cluster.mount(node).join("log"), cluster.pid(1) as i32);
+    let (writer, mut other) = (appender(&path(1)), appender(&path(2)));
+    other.write_all(b"a").unwrap();
+    leave_in_buffer(&writer);
+    kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+    other.sync_all().unwrap();
+    assert_eq!(fs::read(path(3)).unwrap()[1..], RECORD);
 }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{IoSlice, Write},
+    os::fd::AsRawFd,
     ptr, thread,
     time::Duration,
 };
@@ -13,7 +14,7 @@ use rustix::{
     mm::{MapFlags, ProtFlags, mmap, mmap_anonymous},
 };
 
-use crate::{Cluster, aio_write, common::signals::signal, rings::Ring, save};
+use crate::{Cluster, aio_write, aio_writes, common::signals::signal, rings::Ring, save};
 
 #[test]
 fn one_that_meets_a_quota_counts_all_that_it_has_appended() {
@@ -88,12 +89,15 @@ fn assert_whole_after_a_stall(append: impl FnOnce(&File, &[u8]) -> std::io::Resu
     assert!([[b"head", record, b"line"].concat(), [b"headline", record].concat()].contains(&saved));
 }
 
+fn in_many_buffers(record: &[u8]) -> Vec<IoSlice<'_>> {
+    record[..4000].chunks(10).chain([&record[4000..]]).map(IoSlice::new).collect()
+}
+
 #[test]
 fn one_of_hundreds_of_buffers_is_whole_after_a_stall() {
     assert_whole_after_a_stall(|mut log, record| {
         rustix::fs::fcntl_setfl(log, OFlags::APPEND)?;
-        let buffers = record[..4000].chunks(10).chain([&record[4000..]]);
-        log.write_vectored(&Vec::from_iter(buffers.map(IoSlice::new)))
+        log.write_vectored(&in_many_buffers(record))
     });
 }
 
@@ -109,7 +113,66 @@ fn an_asynchronous_one_is_whole_after_a_stall() {
     assert_whole_after_a_stall(|log, record| aio_write(log, record, 0, libc::RWF_APPEND));
 }
 
-/// An open bug: nothing shows where a ring's buffer is.
+#[test]
+fn one_in_a_batch_is_whole_after_a_stall() {
+    assert_whole_after_a_stall(|log, record| {
+        let other = tempfile::tempfile()?;
+        let batch = [(&other, &raw const record[..9]), (log, record), (&other, &record[..9])];
+        Ok(aio_writes(&batch, 0, libc::RWF_APPEND)?[1])
+    });
+}
+
+#[test]
+fn a_descriptors_first_by_its_own_flag_is_whole_after_a_stall_though_it_has_hundreds_of_buffers() {
+    assert_whole_after_a_stall(|log, record| {
+        // Another node's read takes the write token back.
+        let path = fs::read_link(format!("/proc/self/fd/{}", log.as_raw_fd()))?;
+        fs::read(path.parent().unwrap().with_file_name("2").join("log"))?;
+        Ok(rustix::io::pwritev2(log, &in_many_buffers(record), 0, ReadWriteFlags::APPEND)?)
+    });
+}
+
+/// An open bug: to tell its first piece from a plain write, each of those would need a look at `/proc`.
+#[test]
+fn one_by_its_own_flag_of_hundreds_of_buffers_after_plain_writes_is_whole_after_a_stall() {
+    assert_whole_after_a_stall(|log, record| {
+        Ok(rustix::io::pwritev2(log, &in_many_buffers(record), 0, ReadWriteFlags::APPEND)?)
+    });
+}
+
+#[test]
+fn a_rings_of_hundreds_of_buffers_is_whole_after_a_stall() {
+    assert_whole_after_a_stall(|log, record| {
+        rustix::fs::fcntl_setfl(log, OFlags::APPEND)?;
+        Ring::holding(log)?.write_vectored(&in_many_buffers(record), 0)
+    });
+}
+
+/// One worker makes them all, and each begins where the last has ended.
+#[test]
+fn rings_and_batches_append_each_byte_once_wherever_the_kernel_cuts_them() {
+    const MIB: usize = 1 << 20;
+    let cluster = Cluster::up();
+    let bytes = Vec::from_iter((0..MIB as u32).flat_map(u32::to_le_bytes));
+    let records =
+        [MIB, 2 * MIB, 2 * MIB, 5000, MIB + 1, 3 * MIB + 77].map(|len| &bytes[len % 9..][..len]);
+    for flags in [OFlags::APPEND, OFlags::APPEND | OFlags::DIRECT] {
+        let log = File::create(cluster.mount(0).join("log")).unwrap();
+        rustix::fs::fcntl_setfl(&log, flags).unwrap();
+        let ring = Ring::holding(&log).unwrap();
+        for record in records {
+            let buffers = Vec::from_iter(record.chunks(7001).map(IoSlice::new));
+            assert_eq!(ring.write(record, 0, 0).unwrap(), record.len());
+            assert_eq!(ring.write_vectored(&buffers, 0).unwrap(), record.len());
+        }
+        let counts = aio_writes(&records.map(|it| (&log, &raw const *it)), 0, 0).unwrap();
+        assert_eq!(counts, records.map(<[u8]>::len));
+        log.sync_all().unwrap();
+        let all = [records.map(|it| it.repeat(2)).concat(), records.concat()].concat();
+        assert!(fs::read(cluster.mount(1).join("log")).unwrap() == all, "{flags:?}");
+    }
+}
+
 #[test]
 fn a_rings_is_whole_after_a_stall() {
     assert_whole_after_a_stall(|log, record| {

@@ -1,6 +1,7 @@
 //! Direct I/O whose buffer is a shared mapping, and whose pages are purged meanwhile (K4).
 
 mod foreign;
+mod retrievals;
 mod toy;
 
 use std::{

@@ -183,13 +183,15 @@ fn beside_a_large_mapping_with_no_memory_limit_writes_are_buffered_and_syncfs_sa
         let write = || (0..WRITES).for_each(|_| (&log).write_all(b"x").unwrap());
         (requests, size) = (rise_of(&cluster, SHARD_REQUESTS, write), size + WRITES);
     });
-    assert_eq!(requests >= WRITES, Cgroup::may_limit_memory(), "{requests} requests");
+    // A limit over the tests themselves may or may not be near.
+    assert!(requests < WRITES || Cgroup::may_limit_memory(), "{requests} requests");
     (&log).write_all(b"x").unwrap();
     rustix::fs::syncfs(&log).unwrap();
     assert_eq!(fs::metadata(cluster.mount(2).join("log")).unwrap().len(), size + 1);
 }
 
-/// For machines with no cgroup v1. Node 1 is shown one, with every thread in a group that has a memory limit.
+/// For machines with no cgroup v1. Node 1 is shown one, with every thread in a group that has a memory limit,
+/// and does not say how near that is.
 fn restart_with_mock_limit(cluster: &Cluster) {
     cluster.sh(r#"cc -shared -fPIC -o limit.so -DTOP="\"$PWD\"" -x c - <<'END'
             #include <fnmatch.h>
@@ -211,11 +213,12 @@ END
 #[test]
 fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping_under_a_memory_limit() {
     let cluster = Cluster::up();
-    let job = Cgroup::try_new("memory", &["memory.limit_in_bytes"], 16 << 30);
+    let job = Cgroup::try_new("memory", &["memory.limit_in_bytes"], 256 << 20);
     match &job {
         Some(job) => job.admit([std::process::id()]),
         None => restart_with_mock_limit(&cluster),
     }
+    let _near_the_limit = std::hint::black_box(vec![1u8; 150 << 20]);
     let daemon = cluster.pid(1);
     let mapping = LargeMapping::on(&cluster, 1);
     let log = File::create(cluster.mount(1).join("log")).unwrap();
@@ -253,6 +256,21 @@ END
     }
 }
 
+/// The daemon gets to save something first only if the call waits for it.
+pub fn syncfs_and_kill(file: &File, daemon: u32) -> Result<(), Errno> {
+    signal(daemon, libc::SIGSTOP);
+    let synced = thread::scope(|scope| {
+        let call = scope.spawn(|| rustix::fs::syncfs(file));
+        thread::sleep(Duration::from_secs(1));
+        if !call.is_finished() {
+            signal(daemon, libc::SIGCONT);
+        }
+        call.join().unwrap()
+    });
+    signal(daemon, libc::SIGKILL);
+    synced
+}
+
 /// The daemon hears of a store only by its write-back, for which the kernel does not wait.
 #[test]
 fn syncfs_saves_stores_into_a_mapping() {
@@ -268,16 +286,7 @@ fn syncfs_saves_stores_into_a_mapping() {
         page.cast::<u8>().write_volatile(b'b');
         page
     };
-    signal(daemon, libc::SIGSTOP);
-    let synced = thread::scope(|scope| {
-        let call = scope.spawn(|| rustix::fs::syncfs(&file));
-        thread::sleep(Duration::from_secs(1));
-        if !call.is_finished() {
-            signal(daemon, libc::SIGCONT);
-        }
-        call.join().unwrap()
-    });
-    signal(daemon, libc::SIGKILL);
+    let synced = syncfs_and_kill(&file, daemon);
     // SAFETY: it is not used again.
     unsafe { libc::munmap(page, 1) };
     synced.unwrap();
@@ -331,4 +340,26 @@ fn syncfs_goes_on_after_the_holder_has_been_killed() {
         signal(daemon, libc::SIGKILL);
     }
     assert_eq!(outcome, Ok(Ok(())));
+}
+
+/// The store's fault waits until another holder has taken its place.
+#[test]
+fn syncfs_saves_a_store_that_was_made_while_the_holder_was_stopped() {
+    let cluster = Cluster::up();
+    let (daemon, root) = (cluster.pid(1), File::open(cluster.mount(1)).unwrap());
+    fs::write(cluster.mount(1).join("first"), "starts the holder").unwrap();
+    rustix::fs::syncfs(&root).unwrap();
+    // It has a further thread for each barrier.
+    let idle_holder = format!(
+        r#"for child in $(cat /proc/{daemon}/task/*/children); do
+            if grep -qs hold-barriers /proc/$child/cmdline && grep -qx 'Threads:.1' /proc/$child/status
+            then echo $child; fi
+        done"#
+    );
+    let holder =
+        crate::within(Duration::from_secs(60), || cluster.sh(&idle_holder).trim().parse().ok());
+    signal(holder, libc::SIGSTOP);
+    let _word = Word::store(&cluster);
+    syncfs_and_kill(&root, daemon).unwrap();
+    assert_eq!(fs::read(cluster.mount(2).join("word")).unwrap(), b"b");
 }

@@ -2,13 +2,22 @@
 //! and then taken.
 
 use std::{
+    ffi::CString,
     fs::{self, OpenOptions},
     io,
-    os::unix::fs::{MetadataExt, symlink},
+    os::{
+        fd::FromRawFd,
+        unix::{
+            ffi::OsStrExt,
+            fs::{MetadataExt, symlink},
+        },
+    },
     path::Path,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
 };
+
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 
 use crate::{
     common::Cluster,
@@ -19,6 +28,16 @@ use crate::{
 /// Nobody opens `show/manifest`, while two other mounts keep making it and a third renames it away.
 /// `rules` are for the directory's default access control list.
 fn race(rules: &str, make: fn(&Path) -> io::Result<()>, check: fn(io::Result<fs::File>)) {
+    let open = |path: &Path| OpenOptions::new().append(true).create(true).open(path);
+    race_of(open, rules, make, check);
+}
+
+fn race_of(
+    open: fn(&Path) -> io::Result<fs::File>,
+    rules: &str,
+    make: fn(&Path) -> io::Result<()>,
+    check: fn(io::Result<fs::File>),
+) {
     let cluster = Cluster::up();
     cluster.sh(&format!("mkdir -m 777 mnt/0/show && setfacl -d -m {rules} mnt/0/show"));
     let path = |node| cluster.mount(node).join("show/manifest");
@@ -28,10 +47,7 @@ fn race(rules: &str, make: fn(&Path) -> io::Result<()>, check: fn(io::Result<fs:
             action();
         }
     };
-    let open = |node| {
-        let mut options = OpenOptions::new();
-        rounds(|_| check(as_nobody(|| options.append(true).create(true).open(path(node)))));
-    };
+    let open = |node| rounds(|_| check(as_nobody(|| open(&path(node)))));
     let rotate = |turn: u64| fs::rename(path(3), path(3).with_extension(turn.to_string()));
     thread::scope(|scope| {
         for node in [1, 2] {
@@ -75,4 +91,28 @@ fn a_create_that_meets_a_directory_is_refused() {
 #[test]
 fn a_symbolic_link_is_followed() {
     race("o::rwx", |path| symlink("target", path), |opened| drop(opened.unwrap()));
+}
+
+#[test]
+fn a_symbolic_link_is_followed_by_openat2() {
+    let open = |path: &Path| {
+        let (flags, mode) = (OFlags::CREATE | OFlags::WRONLY, Mode::from(0o666));
+        Ok(openat2(CWD, path, flags, mode, ResolveFlags::empty())?.into())
+    };
+    race_of(open, "o::rwx", |path| symlink("target", path), |opened| drop(opened.unwrap()));
+}
+
+#[test]
+fn a_symbolic_link_is_followed_by_creat() {
+    let open = |path: &Path| {
+        let path = CString::new(path.as_os_str().as_bytes())?;
+        // SAFETY: the path outlives the call, and the descriptor is new.
+        unsafe {
+            match libc::creat(path.as_ptr(), 0o666) {
+                fd @ 0.. => Ok(fs::File::from_raw_fd(fd)),
+                _ => Err(io::Error::last_os_error()),
+            }
+        }
+    };
+    race_of(open, "o::rwx", |path| symlink("target", path), |opened| drop(opened.unwrap()));
 }

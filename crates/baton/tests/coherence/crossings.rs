@@ -120,7 +120,18 @@ fn a_move_that_meets_a_slow_one_is_followed() {
     });
 }
 
-/// An open bug.
+#[test]
+fn a_program_with_the_name_of_the_daemons_exchanger_can_exchange_names() {
+    let cluster = Cluster::up();
+    cluster.sh("echo -n a >mnt/0/a; echo -n b >mnt/0/b");
+    let [a, b] = ["a", "b"].map(|it| cluster.mount(0).join(it));
+    let exchange = move || renameat_with(CWD, a, CWD, b, RenameFlags::EXCHANGE);
+    let program = thread::Builder::new().name("baton-exchange".into()).spawn(exchange).unwrap();
+    assert_eq!(program.join().unwrap(), Ok(()));
+    assert_eq!(fs::read(cluster.mount(1).join("a")).unwrap(), b"b");
+}
+
+/// A new daemon that knew of no move under way would close a ring of three.
 #[test]
 fn working_directories_that_mounts_move_for_each_other_keep_up_through_reloads() {
     let cluster = Cluster::up();

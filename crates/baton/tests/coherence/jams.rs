@@ -20,7 +20,7 @@ use rustix::{
 use crate::{
     common::{
         Cluster,
-        jam::{Listing, path_of},
+        jam::{Listing, path_of, stuck_in},
         signals::signal,
         within,
     },
@@ -241,6 +241,41 @@ fn two_mounts_that_move_each_others_working_directories_after_a_lost_race_have_b
         thread::scope(|scope| drop(scope.spawn(|| (remove(), make()))));
         remove();
     });
+}
+
+/// Each of its two tries waits for a lock in the kernel, and then meets another mount's move.
+#[test]
+fn a_renames_second_try_goes_ahead_though_it_has_outlasted_its_claim() {
+    const PAST_CLAIM: Duration = Duration::from_secs(26);
+    let cluster = Cluster::up();
+    let [here, there, aside] = [0, 1, 2].map(|node| cluster.mount(node));
+    for dir in ["from/shot", "to", "other", "listed", "wip/0", "wip/1", "final"] {
+        fs::create_dir_all(there.join(dir)).unwrap();
+    }
+    let _idlers = ["wip/0", "wip/1"].map(|it| Program::within(&here.join(it)));
+    let release_during_move = |jam: Listing, name: &str| {
+        let (from, to) = (there.join("wip").join(name), Path::new("final").join(name));
+        thread::scope(|scope| {
+            scope.spawn(|| fs::rename(from, there.join(&to)).unwrap());
+            within(Duration::from_secs(60), || aside.join(&to).exists().then_some(()));
+            drop(jam);
+        });
+    };
+    let start = |from: &str, to: &str| {
+        let (from, to) = (here.join(from), here.join(to));
+        stuck_in("rename", || fs::rename(from, to))
+    };
+
+    fs::write(here.join("other/note"), "").unwrap();
+    let [first_jam, second_jam] = ["to", "listed"].map(|it| Listing::of(&here.join(it)));
+    let rename = start("from/shot", "to/shot");
+    // This takes the kernel's lock on moves between the two tries.
+    let blocker = start("other/note", "listed/note");
+    release_during_move(first_jam, "0");
+    thread::sleep(PAST_CLAIM);
+    release_during_move(second_jam, "1");
+    [blocker, rename].into_iter().for_each(|it| it.join().unwrap().unwrap());
+    assert!(there.join("to/shot").is_dir());
 }
 
 /// A lookup that brought one directory would drop the other's name.

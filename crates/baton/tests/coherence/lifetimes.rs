@@ -3,14 +3,17 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    os::unix::fs::PermissionsExt,
     path::Path,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
+    time::Duration,
 };
 
 use crate::{
     Progress,
-    common::{Cluster, SHARD_REQUESTS, rise_of},
+    common::{Cluster, SHARD_REQUESTS, rise_of, within},
+    listings::make,
     names::directory,
     rounds, while_checking,
 };
@@ -63,4 +66,27 @@ fn a_directory_too_large_to_fetch_in_full_is_listed_exactly_and_examined_in_bulk
         fs::rename(there.join("next"), there.join(number.to_string())).unwrap();
     }
     assert_eq!(examine(&here), examine(&there));
+}
+
+#[test]
+fn files_that_are_looked_at_once_are_given_back_and_their_changes_are_seen() {
+    const FILES: usize = 1200;
+    let cluster = Cluster::up();
+    cluster.sh("sed -i 's/^# cached_files.*/cached_files = 3000/' conf/0/node.toml");
+    cluster.dev("restart", &["0"]);
+    let [here, there] = directory(&cluster, 0);
+    make(&there, 0..FILES);
+    let mode_of = |file: usize| fs::metadata(here.join(file.to_string())).unwrap().permissions();
+    (0..FILES).for_each(|file| assert_eq!(mode_of(file).mode() & 0o777, 0));
+    // Each look counts as a use, so each is at another file.
+    let mut files = 0..FILES;
+    let returned = within(Duration::from_secs(60), || {
+        let file = files.next().expect("each was still cached");
+        (rise_of(&cluster, SHARD_REQUESTS, || _ = mode_of(file)) > 0).then_some(file)
+    });
+    for file in (returned..FILES).take(20) {
+        fs::set_permissions(there.join(file.to_string()), PermissionsExt::from_mode(0o644))
+            .unwrap();
+        assert_eq!(mode_of(file).mode() & 0o777, 0o644);
+    }
 }

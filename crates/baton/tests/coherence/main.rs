@@ -4,6 +4,7 @@
 //! start out cached. Readers note what had finished before each call, and accept nothing older.
 
 mod absences;
+mod acls;
 mod aliases;
 mod attributes;
 mod busy;
@@ -20,6 +21,7 @@ mod instants;
 mod jams;
 mod latecomers;
 mod lifetimes;
+mod listings;
 mod names;
 mod owners;
 mod pages;

@@ -199,6 +199,22 @@ fn a_mapping_follows_changes_soon_and_under_a_lock_at_once() {
 }
 
 #[test]
+fn a_lock_brings_a_write_that_is_still_buffered_into_a_mapping() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, version(0)).unwrap();
+    let (reader, writer) = (File::open(&here).unwrap(), writer(&there));
+    let mapping = Mapping::new(&reader, LARGEST);
+    for number in 1..=CHANGES {
+        assert_eq!(mapping.first_word(), number - 1);
+        writer.write_all_at(&version(number), 0).unwrap();
+        reader.lock_shared().unwrap();
+        assert_eq!(mapping.first_word(), number, "the mapping is old under a lock");
+        reader.unlock().unwrap();
+    }
+}
+
+#[test]
 fn a_local_append_in_flight_does_not_hide_another_mounts() {
     const RECORD: u64 = 128;
     let cluster = Cluster::up();

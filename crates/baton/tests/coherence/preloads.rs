@@ -10,7 +10,9 @@ use std::{
 
 use crate::{
     Mapping,
-    common::Cluster,
+    attributes::LOOKS,
+    common::{Cluster, rise_of, within},
+    names::directory,
     pages::{pattern, writer},
     rounds,
 };
@@ -61,4 +63,31 @@ fn preloaded_pages_are_right_and_never_outlive_a_change() {
         }
     });
     println!("{preloaded} files were preloaded");
+}
+
+/// Each try that fails is followed by a rewrite, which purges whatever the look has brought.
+#[test]
+fn a_file_that_is_often_opened_is_fetched_again_after_a_change_and_is_never_old() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("texture"));
+    fs::write(&there, pattern(0, LEN)).unwrap();
+    let mut version = 0;
+    let mut rewrite = || {
+        (0..4).for_each(|_| assert!(fs::read(&here).unwrap() == pattern(version, version + LEN)));
+        version += 1;
+        writer(&there).write_all_at(&pattern(version, version + LEN), 0).unwrap();
+    };
+    within(Duration::from_secs(60), || {
+        rewrite();
+        thread::sleep(Duration::from_secs(3));
+        let looks = |path: &Path| rise_of(&cluster, LOOKS, || _ = fs::metadata(path).unwrap());
+        // This gives the directories on the way their lifetimes.
+        within(Duration::from_secs(30), || (looks(&here.with_file_name(".")) == 0).then_some(()));
+        (looks(&here) == 0 && has_last_page(&here)).then_some(())
+    });
+    // These come before, during and after the fetching.
+    for pause in (0..300).step_by(15) {
+        rewrite();
+        thread::sleep(Duration::from_millis(pause));
+    }
 }

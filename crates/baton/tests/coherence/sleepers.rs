@@ -3,9 +3,9 @@
 
 use std::{
     fs::{self, File, OpenOptions, Permissions},
-    io::Write,
+    io::{self, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
     time::{Duration, Instant},
@@ -21,7 +21,9 @@ use crate::{
     Progress,
     attributes::LOOKS,
     common::{
-        Cluster, rise_of,
+        Cluster,
+        jam::{Listing, stuck_in},
+        rise_of,
         starved::{Starved, restart_with_mock_proc},
         within,
     },
@@ -341,6 +343,53 @@ fn an_unlink_of_a_file_that_keeps_a_name_waits_for_the_helper_that_raises_its_co
         assert!(!has_gone_on, "the kernel has lowered a count that had not been raised");
     });
     linkat(&file, "", CWD, here.join("third"), AtFlags::EMPTY_PATH).unwrap();
+}
+
+#[test]
+fn a_file_can_be_linked_after_an_unlink_that_has_given_up_on_that_helper() {
+    link_after_giving_up("vfs_unlink", |first, _| fs::remove_file(first), [None, Some("other")]);
+}
+
+#[test]
+fn a_file_can_be_linked_after_a_rename_that_has_given_up_on_that_helper() {
+    link_after_giving_up(
+        "vfs_rename",
+        |first, other| fs::rename(other, first),
+        [Some("other"), None],
+    );
+}
+
+/// The file gets its second name while the change waits for its lock, so the kernel has counted only one.
+/// `left` is what the names "first" and "other" hold afterwards.
+fn link_after_giving_up(
+    function: &str,
+    change: fn(PathBuf, PathBuf) -> io::Result<()>,
+    left: [Option<&str>; 2],
+) {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 0);
+    let [here, there] = directory(&cluster, 0);
+    let names = ["first", "other"].map(|name| {
+        fs::write(there.join(name), name).unwrap();
+        here.join(name)
+    });
+    // Or with `fs.protected_hardlinks` a link would check its permissions, and so learn the count.
+    fs::set_permissions(there.join("first"), Permissions::from_mode(0o4644)).unwrap();
+    let ([first, other], slow) = (names.clone(), cluster.dir().join("slow-door"));
+    let (file, jam) = (handle(&first), Listing::of_file(&first));
+    let changer = stuck_in(function, move || change(first, other));
+    fs::hard_link(there.join("first"), cluster.mount(1).join("second")).unwrap();
+    fs::write(&slow, "").unwrap();
+    drop(jam);
+    let changed = changer.join().unwrap();
+    let linked = linkat(&file, "", CWD, cluster.mount(0).join("third"), AtFlags::EMPTY_PATH);
+    let are_there = names.each_ref().map(|it| rustix::fs::open(it, OFlags::PATH, Mode::empty()));
+    fs::remove_file(slow).unwrap();
+    assert_eq!(linked, Ok(()));
+    assert_eq!(changed.unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert_eq!(are_there.map(|it| it.is_ok()), left.map(|it| it.is_some()));
+    assert_eq!(names.map(|it| fs::read_to_string(it).ok()), left.map(|it| it.map(String::from)));
+    assert_eq!(file.metadata().unwrap().nlink(), 2);
 }
 
 /// The parent's attributes have had a lifetime, so such a thread may have been let in with no request.

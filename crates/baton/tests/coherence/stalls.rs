@@ -27,7 +27,7 @@ use rustix::{
 
 use crate::{
     Mapping,
-    common::{Cluster, signals::signal},
+    common::{Cluster, signals::signal, write_once},
     pages::{checked_length, pattern, write_durably, writer},
 };
 
@@ -109,7 +109,7 @@ fn append_under_a_stalled_reader(
 ) {
     fs::write(there, [1; 100]).unwrap();
     let (reader, cutter) = (File::open(here).unwrap(), writer(there));
-    let mut appender = File::options().append(true).open(appended).unwrap();
+    let appender = File::options().append(true).open(appended).unwrap();
     reader.read_at(&mut [0], 0).unwrap();
     cutter.write_all_at(&[1; 1500], 100).and_then(|()| cutter.sync_data()).unwrap();
 
@@ -150,7 +150,7 @@ fn append_under_a_stalled_reader(
             thread::sleep(Duration::from_micros(100));
         }
         cut.join().unwrap();
-        appender.write_all(&[1; 1500]).and_then(|()| appender.sync_data()).unwrap();
+        write_once(&appender, &[1; 1500]).and_then(|()| appender.sync_data()).unwrap();
         read.join().unwrap();
     });
 }
@@ -197,7 +197,7 @@ fn overshoot_under_a_stalled_sendfile(
             sched_setaffinity(None, cpu).unwrap();
             // SAFETY: it changes only this thread's scheduling. Waking no longer takes the CPU.
             unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
-            (&appender).write_all(&[1; 100]).unwrap();
+            write_once(&appender, &[1; 100]).unwrap();
         });
         thread::sleep(STEP);
         scope.spawn(|| cutter.set_len(100).unwrap());

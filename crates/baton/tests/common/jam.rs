@@ -47,6 +47,22 @@ pub struct Listing {
 impl Listing {
     pub fn of(dir: &Path) -> Self {
         let dir = File::open(dir).unwrap();
+        // SAFETY: the buffer is that long.
+        Self::stuck_at_buffer("getdents", move |buffer| unsafe {
+            libc::syscall(libc::SYS_getdents64, dir.as_raw_fd(), buffer, PAGE);
+        })
+    }
+
+    /// The same for a file's lock, which a write of its first byte has.
+    pub fn of_file(path: &Path) -> Self {
+        let file = File::options().write(true).open(path).unwrap();
+        // SAFETY: the buffer is longer than that.
+        Self::stuck_at_buffer("userfault", move |buffer| unsafe {
+            libc::pwrite(file.as_raw_fd(), buffer as *const _, 1, 0);
+        })
+    }
+
+    fn stuck_at_buffer(function: &str, call: impl FnOnce(u64) + Send + 'static) -> Self {
         let check = |status: i64| assert!(status >= 0, "{}", io::Error::last_os_error());
         // SAFETY: a new descriptor and a new mapping, and each argument is as long as its request says.
         let (faults, buffer) = unsafe {
@@ -60,12 +76,12 @@ impl Listing {
             check(libc::ioctl(faults as i32, UFFDIO_REGISTER, &mut range).into());
             (OwnedFd::from_raw_fd(faults as i32), buffer)
         };
-        // SAFETY: the buffer is that long, and nothing else uses it.
-        let list = move || unsafe {
-            libc::syscall(libc::SYS_getdents64, dir.as_raw_fd(), buffer, PAGE);
-            libc::munmap(buffer as *mut _, PAGE);
+        let call = move || {
+            call(buffer);
+            // SAFETY: nothing else uses the buffer.
+            unsafe { libc::munmap(buffer as *mut _, PAGE) };
         };
-        Self { faults: Some(faults), threads: vec![stuck_in("getdents", list)] }
+        Self { faults: Some(faults), threads: vec![stuck_in(function, call)] }
     }
 
     /// With a `mkdir` queued behind it, nobody else gets even a share of the lock.

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::Cluster;
+use super::{Cluster, note_seen};
 
 /// Writes files on one mount until told to stop, and leaves their checksums in `sums`.
 const WRITER: &str = "
@@ -16,7 +16,22 @@ const WRITER: &str = "
     done";
 
 pub fn status(cluster: &Cluster) -> Value {
-    serde_json::from_str(&cluster.sh("baton status --json || true")).unwrap()
+    let status = serde_json::from_str(&cluster.sh("baton status --json || true")).unwrap();
+    note_seen(outline(&status));
+    status
+}
+
+/// The state of the cluster, and the least and the most that any node has of each load.
+fn outline(status: &Value) -> String {
+    let whole = ["safety", "steady", "shards", "trios_by_copies", "groups_by_voters"];
+    let whole = whole.map(|name| format!("{name} {}", status[name]));
+    let loads = ["stored_bytes", "trios", "shard_replicas", "shards_led"].map(|name| {
+        let figures = status["nodes"].as_array().into_iter().flatten();
+        let figures = figures.filter(|it| it["stores"] == true).filter_map(|it| it[name].as_u64());
+        let (least, most) = (figures.clone().min(), figures.max());
+        format!("{name} {} to {}", least.unwrap_or(0), most.unwrap_or(0))
+    });
+    [whole.as_slice(), &loads].concat().join(", ")
 }
 
 /// No write may fail during the events, and afterwards the reader must see them all.

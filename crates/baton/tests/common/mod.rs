@@ -13,6 +13,7 @@ pub mod small;
 pub mod starved;
 
 use std::{
+    cell::RefCell,
     ffi::OsStr,
     fs,
     io::{self, Write},
@@ -35,6 +36,15 @@ pub const REFUSED: &str = r#"
         if said=$("$@" 2>&1); then echo "$* succeeded" >&2; return 1; fi
         grep -qF -- "$words" <<< "$said" || { echo "$* said: $said" >&2; return 1; }
     }"#;
+
+/// Has a script name the command that ends it. It shares the first line, so that the numbers stay.
+const NAME_FAILURE: &str =
+    r#"trap '[[ $- != *e* ]] || echo "line $LINENO failed: ${BASH_COMMAND:0:80}" >&2' ERR; "#;
+
+thread_local! {
+    /// What this thread last learnt of its cluster, for the message of a wait that runs out.
+    static LAST_SEEN: RefCell<String> = RefCell::default();
+}
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 
@@ -74,6 +84,7 @@ impl Cluster {
         thread::spawn(move || {
             if ended.recv_timeout(lifetime) == Err(RecvTimeoutError::Timeout) {
                 eprintln!("the test is taking too long; taking its cluster down");
+                baton_testkit::save_recent_requests(Path::new(BATON), &path);
                 dev(&path, "down", &[]);
             }
         });
@@ -135,19 +146,31 @@ impl Cluster {
         let dirs = Path::new(BATON).parent().map(Path::to_owned);
         let path = std::env::join_paths(dirs.into_iter().chain(std::env::split_paths(&inherited)));
         let mut bash = Command::new("bash");
-        bash.args(["-euo", "pipefail", "-c", script]).current_dir(self.dir());
+        bash.args(["-euo", "pipefail", "-c", &format!("{NAME_FAILURE}{script}")]);
+        bash.current_dir(self.dir());
         bash.env("PATH", path.unwrap()).env("BATON_CLUSTER", self.dir());
         succeeded(script, bash.output().unwrap())
     }
 
+    /// The last lines of all the nodes, in order of time, without those that every start logs.
     fn print_logs(&self) {
-        const LINES: usize = 15;
+        const LINES: usize = 60;
+        let mut lines = Vec::new();
         for entry in fs::read_dir(self.dir().join("log")).into_iter().flatten().flatten() {
-            let log = fs::read_to_string(entry.path()).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
-            let tail = lines[lines.len().saturating_sub(LINES)..].join("\n");
-            eprintln!("--- {}\n{tail}", entry.path().display());
+            let (log, node) = (fs::read(entry.path()).unwrap_or_default(), entry.file_name());
+            let mut time = String::new();
+            for line in String::from_utf8_lossy(&log).lines() {
+                // A panic's lines have no time of their own.
+                if line.starts_with("20") {
+                    time = line.split(' ').next().unwrap_or_default().into();
+                }
+                if !line.contains("INFO baton_os::process") {
+                    lines.push((time.clone(), format!("{}: {line}", node.display())));
+                }
+            }
         }
+        lines.sort_by(|(one, _), (other, _)| one.cmp(other));
+        lines[lines.len().saturating_sub(LINES)..].iter().for_each(|(_, line)| eprintln!("{line}"));
     }
 }
 
@@ -155,6 +178,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if thread::panicking() {
             self.print_logs();
+            baton_testkit::save_recent_requests(Path::new(BATON), self.dir());
         }
         dev(self.dir(), "down", &[]);
         // The test may yet fail. The sandbox deletes what is kept here unless it does.
@@ -178,7 +202,13 @@ fn dev(dir: &Path, verb: &str, args: &[&str]) -> Output {
 fn succeeded(what: &str, Output { status, stdout, stderr }: Output) -> String {
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
     assert!(status.success(), "{what}\nended with {status}\n{stdout}{stderr}");
+    note_seen(&stdout);
     stdout.into()
+}
+
+/// If the [wait](within) that this thread is in runs out, its message has the last of these. A script's output counts.
+pub fn note_seen(what: impl ToString) {
+    LAST_SEEN.set(what.to_string());
 }
 
 /// The whole response, from its status line on.
@@ -192,11 +222,16 @@ pub fn http_get(address: &str, path: &str) -> String {
 #[track_caller]
 pub fn within<T>(limit: Duration, mut attempt: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + limit;
+    note_seen("not noted");
     loop {
         if let Some(value) = attempt() {
             return value;
         }
-        assert!(Instant::now() < deadline, "nothing happened within {limit:?}");
+        assert!(
+            Instant::now() < deadline,
+            "nothing happened within {limit:?}; last seen: {}",
+            LAST_SEEN.take()
+        );
         thread::sleep(Duration::from_millis(20));
     }
 }
@@ -227,4 +262,9 @@ pub fn rise_of(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> u64 {
 pub fn is_linux_before(version: [u32; 2]) -> bool {
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).lt(version)
+}
+
+/// Makes one call. `write_all` would hide the refusal of an append, since it repeats a call that gives `EINTR`.
+pub fn write_once(mut file: &fs::File, bytes: &[u8]) -> io::Result<()> {
+    file.write(bytes).map(|count| assert_eq!(count, bytes.len()))
 }

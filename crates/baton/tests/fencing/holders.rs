@@ -498,6 +498,25 @@ fn a_descriptor_that_has_failed_with_anothers_lock_does_not_recover_in_a_crash()
     assert!(!reader.can(read));
 }
 
+/// The writer has saved everything and holds no lock, so a crash alone would spare it.
+#[test]
+fn a_writer_that_has_just_failed_does_not_recover_in_a_crash() {
+    let farm = farm_with_list();
+    farm.run(SURVIVE_CRASHES);
+    let mut writer = File::options().write(true).open(farm.mount(0).join("list")).unwrap();
+    let losses = || farm.log(0).matches("the lease ran out").count();
+    let before = losses();
+    // The upkeep is overdue after the pause, so it runs before the news comes, and then not for a second.
+    farm.run("baton dev pause . 0; baton evict 0; sleep 1; baton dev resume . 0");
+    within(SOON, || (losses() > before).then_some(()));
+    assert!(is_eio(writer.write(b"stale")));
+    farm.end(0, "KILL");
+    farm.run(SURVIVE_CRASHES);
+    assert!(is_eio(writer.write(b"stale")));
+    drop(writer);
+    assert_eq!(fs::read(farm.mount(1).join("list")).unwrap(), b"saved\n");
+}
+
 /// Container runtimes bind a mount point to itself, to change how it propagates.
 #[test]
 fn a_mount_that_is_bound_to_itself_is_not_taken_for_a_dead_one() {

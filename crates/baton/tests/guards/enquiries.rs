@@ -70,6 +70,41 @@ fn a_user_gets_the_status_and_explanations_only_of_files_that_they_can_reach() {
 }
 
 #[test]
+fn root_sees_all_recent_requests_and_a_user_only_their_own() {
+    let script = r#"
+        # Only what has settled is cached, and so recalled.
+        is_cached() { as_user cat mnt/0/open/f && baton explain mnt/0/open/f | grep '^cached .*0'; }
+        await is_cached
+        echo more >>mnt/1/open/f
+        # The condition is Python, in which `has` looks for an event with these fields.
+        shows() { "${@:2}" --json >report && python3 -c "import json
+events = json.load(open('report'))['events']
+has = lambda **fields: any(fields.items() <= it.items() for it in events)
+assert $1, events"; }
+        ours="has(what='OPEN', node=0, user=$user)" recall="has(what='recall', node=0)"
+        roots="has(what='WRITE', node=1, user=0, offset=5, length=5)"
+        await shows "$ours and $recall and $roots" baton explain --recent mnt/2/open/f
+        await shows "$ours and $recall and not has(user=0)" users_baton explain --recent mnt/0/open/f
+        fails 'hidden from you' users_baton explain --recent /dev/stdin <mnt/0/secret/open/f
+        # A node tells of its own mount without the cluster.
+        baton dev kill . 2 3 4
+        await shows "$ours and not has(user=0) and not has(user=None)" users_baton explain --recent
+        await baton explain --recent -c conf/1 >report; grep 'WRITE .*5 bytes at 5, .*user 0' report"#;
+    run(&Cluster::up(), &format!("{TREE}{script}"));
+}
+
+#[test]
+fn a_test_that_fails_keeps_the_recent_requests_of_each_mount_even_a_paused_one() {
+    let cluster = Cluster::up();
+    let dir = cluster.dir();
+    cluster.sh("mkdir mnt/1/made; baton dev pause . 1; baton dev kill . 2");
+    baton_testkit::save_recent_requests(crate::common::BATON.as_ref(), dir);
+    let kept = |node| std::fs::read_to_string(dir.join(format!("log/{node}.recent.txt"))).unwrap();
+    assert!(kept(1).contains("MKDIR"), "{}", kept(1));
+    assert!(kept(2).contains("no such node is running here"), "{}", kept(2));
+}
+
+#[test]
 fn a_users_du_counts_only_what_is_in_the_directories_that_they_may_list() {
     let script = r#"
         counts() { await "${@:2}" --depth 9 --json >report; grep -m1 '"bytes"' report | grep -w $1; }

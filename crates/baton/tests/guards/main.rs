@@ -4,6 +4,7 @@
 mod common;
 mod enquiries;
 mod enrolment;
+mod feed;
 mod import;
 mod import_foreign;
 mod limits;
@@ -11,6 +12,7 @@ mod mounting;
 mod owners;
 mod permissions;
 mod reloads;
+mod undo;
 mod web;
 
 /// What every script here begins with.

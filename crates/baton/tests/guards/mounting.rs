@@ -227,3 +227,26 @@ fn init_refuses_a_mount_point_that_has_files_in_it() {
         fails 'not a directory' baton init 127.0.0.1 --minutes 0 -c new/node.toml --data-dir data --mount shows/plate"#;
     run(&Cluster::empty(), script);
 }
+
+/// The settings are covered in the node's own mount namespace, so the machine's stay as they are.
+#[test]
+fn a_node_does_not_mount_while_linux_would_time_its_requests_out() {
+    let cluster = Cluster::up();
+    cluster.sh("baton dev kill . 1; umount -l mnt/1");
+    for (default, max, remedy) in [
+        (60, 0, "`sysctl fs.fuse.default_request_timeout=0`"),
+        (0, 60, "`sysctl fs.fuse.max_request_timeout=0`"),
+    ] {
+        let complaint = cluster.sh(&format!(
+            r#"unset BATON_TRIAL
+            unshare --mount --propagation private sh -ec '
+                mount -t tmpfs none /proc/sys/fs; mkdir /proc/sys/fs/fuse
+                echo {default} >/proc/sys/fs/fuse/default_request_timeout
+                echo {max} >/proc/sys/fs/fuse/max_request_timeout
+                if timeout 60 baton node --config conf/1/node.toml 2>&1; then exit 1; fi
+                if grep " $PWD/mnt/1 .* fuse.baton " /proc/self/mountinfo; then exit 1; fi'"#
+        ));
+        assert!(complaint.contains("a long wait for a lock"), "{complaint}");
+        assert!(complaint.contains(remedy), "{complaint}");
+    }
+}

@@ -95,7 +95,7 @@ fn huge_requests(header: Header) -> Vec<(Role, Packet)> {
         [
             packet(&NeedTrio { avoid: vec![NodeId(99); len], have: 0 }),
             packet(&Ask { header, confirm: false, query: Query::Return { tokens } }),
-            packet(&Submit { header, seq: len as u64, change, premises: Vec::new() }),
+            packet(&Submit { header, seq: len as u64, change, premises: Vec::new(), user: None }),
         ]
     };
     [PACKET_MAX - 100, PACKET_MAX / 5].into_iter().flat_map(of_size).collect()

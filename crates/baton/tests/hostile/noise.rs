@@ -72,7 +72,8 @@ impl Attacker {
 
     async fn renew(&self) {
         let have = self.map.get().version;
-        let renew = Renew { session: self.session, have, acknowledged: have };
+        let renew =
+            Renew { session: self.session, have, acknowledged: have, lag: Default::default() };
         self.map.update(self.map.council().call(&renew).await.update);
     }
 
@@ -117,6 +118,7 @@ impl Attacker {
                 seq: done_below + index,
                 change: arbitrary(rng),
                 premises: Vec::new(),
+                user: None,
             })
             .collect();
         let asks: Vec<_> = count.clone().map(|_| Ask { header, ..arbitrary(rng) }).collect();

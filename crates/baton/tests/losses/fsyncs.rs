@@ -6,9 +6,17 @@ use std::{
     os::unix::fs::OpenOptionsExt,
 };
 
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    mm::{MapFlags, ProtFlags, mmap, munmap},
+    process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
+};
 
-use crate::{common::signals, farm::Farm, faults::Fault};
+use crate::{
+    common::{is_linux_before, signals},
+    farm::Farm,
+    faults::Fault,
+};
 
 const FAILS_ONCE: [Option<i32>; 2] = [Some(libc::EIO), None];
 const SUCCEEDS: [Option<i32>; 2] = [None; 2];
@@ -137,24 +145,60 @@ fn a_crash_just_after_an_unlock_fails_no_writer() {
     log.write_all(b"saved").and_then(|()| log.sync_all()).unwrap();
 }
 
-/// An open bug.
-#[test]
-fn nothing_is_owed_for_a_file_that_was_only_read_through_a_mapping() {
-    let farm = Fault::Death.farm();
+/// Kills node 0's daemon while a file is mapped, and returns once its supervisor has refused the `close`.
+fn die_under_a_mapping(farm: &Farm, stores: bool) {
     let path = farm.mount(0).join("db");
     fs::write(&path, "old").unwrap();
     let file = File::options().read(true).write(true).open(&path).unwrap();
+    let access = if stores { ProtFlags::WRITE | ProtFlags::READ } else { ProtFlags::READ };
     // SAFETY: the mapping is new, has the byte, and is not used after it has been unmapped.
     unsafe {
-        let page =
-            mmap(std::ptr::null_mut(), 1, ProtFlags::READ, MapFlags::SHARED, &file, 0).unwrap();
+        let page = mmap(std::ptr::null_mut(), 1, access, MapFlags::SHARED, &file, 0).unwrap();
         assert_eq!(page.cast::<u8>().read_volatile(), b'o');
+        if stores {
+            page.cast::<u8>().write_volatile(b'n');
+        }
         signals::signal(farm.pid(0), libc::SIGKILL);
         munmap(page, 1).unwrap();
     }
-    drop(file);
+}
+
+#[test]
+fn nothing_is_owed_for_a_file_that_was_only_read_through_a_mapping() {
+    let farm = Fault::Death.farm();
+    die_under_a_mapping(&farm, false);
     farm.run("baton dev restart . 0");
     assert_eq!(two_fsyncs(&reader(&farm, "db")), SUCCEEDS);
+}
+
+/// It has seldom finished by then, and must leave the same if it has.
+fn restart_after_killing_the_supervisor_as_it_ends_the_mount(stores: bool) -> Farm {
+    let farm = Fault::Death.farm();
+    let [supervisor, sentry] = ["pid", "mount-sentry"].map(|it| {
+        let pid = fs::read_to_string(farm.dir().join(format!("pid/supervisor-0.{it}"))).unwrap();
+        pidfd_open(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), PidfdFlags::empty())
+            .unwrap()
+    });
+    die_under_a_mapping(&farm, stores);
+    let _gone_already = pidfd_send_signal(&supervisor, Signal::KILL);
+    poll(&mut [PollFd::new(&sentry, PollFlags::IN)], None).unwrap();
+    farm.run("baton dev restart . 0");
+    farm
+}
+
+#[test]
+fn nor_if_the_supervisor_is_killed_as_it_ends_the_mount() {
+    let farm = restart_after_killing_the_supervisor_as_it_ends_the_mount(false);
+    // An older kernel's purge shows nothing.
+    let is_too_old = is_linux_before([6, 16]);
+    assert!(two_fsyncs(&reader(&farm, "db")) == SUCCEEDS || is_too_old);
+}
+
+#[test]
+fn a_store_that_such_a_supervisor_has_refused_is_owed() {
+    let farm = restart_after_killing_the_supervisor_as_it_ends_the_mount(true);
+    let is_saved = fs::read(farm.mount(1).join("db")).unwrap() == b"nld";
+    assert!(is_saved || two_fsyncs(&reader(&farm, "db")) == FAILS_ONCE);
 }
 
 /// The second loss finds the first on record, and that has been reported.

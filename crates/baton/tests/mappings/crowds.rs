@@ -11,6 +11,7 @@ use baton_wire::timing::{LEASE, WINDOW};
 use rustix::fs::{Advice, fadvise};
 
 use crate::{
+    PATIENT,
     common::{Cluster, SHARD_REQUESTS, rise_of, within},
     sent, signal, writer,
 };
@@ -41,6 +42,39 @@ fn a_node_that_comes_back_does_not_refresh_the_files_that_it_can_no_longer_write
     assert_eq!(sent(&reopened, 0, 100).unwrap(), b"new");
     fs::write(path(1, 0), "newer").unwrap();
     assert_eq!(sent(&reopened, 0, 100).unwrap(), b"newer");
+}
+
+/// Each such thread makes a request at every lapse. A thousand of those can bring a starved node its next lapse.
+#[test]
+fn a_later_lapse_starts_no_thread_for_the_files_that_a_node_can_no_longer_write() {
+    let cluster = Cluster::up_with(&["--nodes", "5", "--mounts", "6"]);
+    let path = |number: usize| cluster.mount(HOLDER).join(number.to_string());
+    let supervisor = fs::read_to_string(cluster.dir().join(format!("pid/supervisor-{HOLDER}.pid")));
+    let tasks = format!("/proc/{}/task", supervisor.unwrap().trim());
+    let threads = || {
+        let name = |task: fs::DirEntry| fs::read_to_string(task.path().join("comm")).ok();
+        let names = fs::read_dir(&tasks).unwrap().flatten().filter_map(name);
+        names.filter(|it| it.trim() == "hold-appends").count()
+    };
+    let create = |number| {
+        let mut options = File::options();
+        options.read(number % 2 == 1).write(true).create_new(true).open(path(number)).unwrap()
+    };
+    let held = Vec::from_iter((0..FILES).map(create));
+    signal(cluster.pid(HOLDER), libc::SIGSTOP);
+    within(PATIENT, || (threads() == FILES).then_some(()));
+    thread::sleep(LEASE + WINDOW);
+    signal(cluster.pid(HOLDER), libc::SIGCONT);
+    within(PATIENT, || held[0].write_at(b"old", 0).err());
+    let _reopened = writer(&path(0));
+    within(PATIENT, || (threads() == 0).then_some(()));
+
+    signal(cluster.pid(HOLDER), libc::SIGSTOP);
+    within(PATIENT, || (threads() > 0).then_some(()));
+    thread::sleep(WINDOW);
+    let started = threads();
+    signal(cluster.pid(HOLDER), libc::SIGCONT);
+    assert_eq!(started, 1);
 }
 
 #[test]

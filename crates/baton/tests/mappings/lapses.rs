@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     io::{self, IoSlice, Seek, SeekFrom, Write},
     num::NonZero,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, PermissionsExt},
     path::Path,
     process::{Child, Command, Stdio},
     sync::{
@@ -29,7 +29,7 @@ use crate::{
         gate::{await_lapse, is_open},
         held::Held,
         load::status,
-        within,
+        within, write_once,
     },
     sent, signal, updater, writer,
 };
@@ -492,7 +492,7 @@ fn an_append_that_begins_during_a_lapse_is_made_once_and_leaves_the_right_positi
     let (_reader, mut log) =
         (File::open(&here).unwrap(), File::options().append(true).open(&here).unwrap());
     let lapse = || await_lapse(&cluster, NODE);
-    look_after(&[cluster.pid(NODE)], lapse, || log.write_all(b"new")).unwrap();
+    look_after(&[cluster.pid(NODE)], lapse, || write_once(&log, b"new")).unwrap();
     assert_eq!(log.stream_position().unwrap(), 6);
     assert_eq!(fs::read(&there).unwrap(), b"oldnew");
 }
@@ -611,6 +611,47 @@ fn sendfile_does_not_end_early_on_a_node_that_a_leader_has_revoked() {
         thread::sleep(LINGER);
         cluster.dev("heal", &[]);
     });
+}
+
+/// The node reaches the council but none of the shard, so its own purge sticks at the page that is being read.
+#[test]
+fn a_revoked_node_shows_no_old_page_behind_a_read_that_is_stuck() {
+    const WORKSTATION: usize = 8;
+    const LAST: usize = 64 << 20;
+    let cluster = Cluster::up_with(&["--nodes=8", "--mounts=9"]);
+    let mut name = 0;
+    let (there, members) = within(PATIENT, || {
+        name += 1;
+        let there = status(&cluster)["council_leader"].as_u64()? as usize;
+        let made = format!("mkdir mnt/{there}/{name}; : >mnt/{there}/{name}/file");
+        let said = cluster.sh(&format!("{made}; baton explain mnt/{there}/{name}/file"));
+        let members = said.split_once(", on nodes ")?.1.split_once(';')?.0;
+        let members = Vec::from_iter(members.split(", ").map(String::from));
+        (!members.contains(&there.to_string())).then(|| (there, members.join(",")))
+    });
+    let path = |node| cluster.mount(node).join(format!("{name}/file"));
+    let writer = writer(&path(there));
+    let write = |number: u64| {
+        writer.write_all_at(&number.to_le_bytes(), LAST as u64).unwrap();
+        writer.sync_data().unwrap();
+    };
+    write(1);
+    let reader = File::open(path(WORKSTATION)).unwrap();
+    let mapping = Mapping::to_read(&reader, LAST + 8);
+    assert_eq!(mapping.load(LAST), 1);
+    // This takes the token and leaves the pages, so the next read needs the shard.
+    writer.set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
+    cluster.dev("cut", &["--from", &WORKSTATION.to_string(), "--to", &members]);
+    let found = thread::scope(|scope| {
+        scope.spawn(|| sent(&reader, 0, 1));
+        thread::sleep(LINGER);
+        write(2);
+        let load = scope.spawn(|| mapping.load(LAST));
+        thread::sleep(LINGER);
+        cluster.dev("heal", &[]);
+        load.join().unwrap()
+    });
+    assert_eq!(found, 2);
 }
 
 /// Descriptors of one file: two on a node that is cut off, and one elsewhere.

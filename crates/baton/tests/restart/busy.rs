@@ -53,3 +53,37 @@ fn a_busy_nodes_stop_saves_every_write_that_has_returned() {
     );
     assert_eq!(cluster.times_logged("may be lost"), 0);
 }
+
+/// Each program checks that its own word of every page is as it left it. Node 2's has some of node 1's pages too.
+const PAINTERS: &str = r#"
+truncate -s 16M mnt/0/canvas
+paint() { python3 - $@ <<'END'
+import mmap, os, random, sys
+node, word, pages = map(int, sys.argv[1:])
+fd = os.open(f"mnt/{node}/canvas", os.O_RDWR)
+canvas, counts = memoryview(mmap.mmap(fd, 0)).cast("Q"), [0] * pages
+open(f"painting{word}", "w").close()
+while os.path.exists("wanted"):
+    page = random.randrange(pages)
+    assert canvas[page * 512 + word] == counts[page]
+    canvas[page * 512 + word] = counts[page] = counts[page] + 1
+os.fsync(fd)
+assert list(memoryview(open("mnt/0/canvas", "rb").read()).cast("Q")[word::512][:pages]) == counts
+END
+}
+touch wanted; trap 'rm -f wanted' EXIT
+paint 1 0 4096 & painters=$!
+paint 1 1 4096 & painters+=" $!"
+until [ -e painting0 -a -e painting1 ]; do kill -0 $painters; sleep 0.1; done
+baton dev reload . 1
+paint 2 2 8 & painters+=" $!"
+until [ -e painting2 ]; do kill -0 $painters; sleep 0.1; done
+baton dev reload . 1; baton dev reload . 2
+rm wanted
+for painter in $painters; do wait $painter; done
+"#;
+
+#[test]
+fn nodes_are_reloaded_while_programs_keep_storing_into_one_file() {
+    Cluster::up().sh(PAINTERS);
+}

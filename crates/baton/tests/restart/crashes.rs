@@ -112,7 +112,13 @@ fn a_change_in_flight_fails_rather_than_be_made_twice_and_a_second_crash_ends_th
     thread::scope(|scope| {
         let append = scope.spawn(|| log.write_all(b"once").and_then(|()| log.sync_all()));
         let listing = scope.spawn(|| fs::read_dir(&dir).map(Iterator::count));
-        thread::sleep(Duration::from_millis(300));
+        // The listing needs no majority if its shard's leader is still running.
+        within(SOON, || {
+            let serving = farm.run("baton explain --recent | grep 'goes on .*user' || true");
+            let (saves, others): (Vec<_>, Vec<_>) =
+                serving.lines().partition(|it| it.contains("WRITE") || it.contains("FSYNC"));
+            (!saves.is_empty() && (listing.is_finished() || !others.is_empty())).then_some(())
+        });
         farm.end(0, "KILL");
         farm.run(&format!("baton dev resume . 1 2 3; {START}"));
         assert!(is_eio(append.join().unwrap()));
@@ -276,4 +282,52 @@ fn a_removal_that_a_crash_has_cost_one_try_does_not_lose_the_other_to_a_race() {
         let error = remover.join().unwrap().err().and_then(|it| it.raw_os_error());
         assert!(matches!(error, None | Some(libc::ENOENT)), "error {error:?}");
     });
+}
+
+/// The report is given up when the window would have ended anyway, as it may be on a busy machine. So each node has a try.
+#[test]
+fn once_a_crash_has_been_reported_its_kernel_serves_nothing_old() {
+    if crate::common::is_linux_before([6, 9]) {
+        return eprintln!("NOT TESTED: no mount outlives a crash");
+    }
+    let farm = Farm::up();
+    let is_reported = |node: usize| {
+        let (start, there) = (START.replace(" 0", &format!(" {node}")), (node + 1) % 5);
+        let write = |text| {
+            farm.run(&format!("cd mnt/{there}; mkdir -p d; for f in scene texture d/closed; do echo {text} 1<>$f; done"))
+        };
+        farm.run(&start);
+        write("old");
+        let path = |name| farm.mount(node).join(name);
+        let scene = File::open(path("scene")).unwrap();
+        let texture = Mapping::new(&File::open(path("texture")).unwrap(), libc::PROT_READ);
+        let size = || fs::metadata(path("d/closed")).unwrap().len();
+        let old_size = (0..20).map(|_| size()).max().unwrap();
+        assert_eq!((first_byte(&scene), texture.get()), (b'o', b'o'));
+
+        farm.end(node, "KILL");
+        write("new");
+        farm.run(&format!("echo >>mnt/{there}/d/closed"));
+        thread::scope(|scope| {
+            let (read, new_size) = (scope.spawn(|| first_byte(&scene)), scope.spawn(size));
+            scope.spawn(|| farm.run(&start));
+            assert_eq!([texture.get(), read.join().unwrap()], [b'n'; 2]);
+            assert_eq!(new_size.join().unwrap(), old_size + 1);
+        });
+        farm.log(node).contains("the council knows of the crash")
+    };
+    assert!((0..5).any(is_reported));
+}
+
+#[test]
+fn only_a_node_that_is_silent_can_be_declared_dead() {
+    let farm = Farm::up();
+    let locked = open(&farm.mount(4).join("locked"));
+    lock(&locked, libc::F_OFD_SETLK).unwrap();
+    let refusal = farm.run("! baton evict 4 --dead 2>&1");
+    assert!(refusal.contains("node 4 is not dead"), "{refusal}");
+    locked.write_all_at(b"mine", 0).unwrap();
+    let word = farm.run("baton dev kill . 4 >/dev/null; baton evict 4 --dead");
+    assert!(word.contains("its files and locks are free"), "{word}");
+    lock(&open(&farm.mount(0).join("locked")), libc::F_OFD_SETLKW).unwrap();
 }

@@ -168,3 +168,42 @@ fn stores_outlast_a_lease_that_runs_out_during_a_restart() {
     farm.run("baton dev restart . 0");
     assert!(painter.wait().unwrap().success());
 }
+
+/// It counts up in each of many pages by turns, and then in a file on the local disk.
+const COUNTER: &str = "
+import itertools, mmap, os, sys
+canvas, copy = [memoryview(mmap.mmap(os.open(it, os.O_RDWR), 0)).cast('Q') for it in sys.argv[1:]]
+for count in itertools.count(1):
+    place = count * 389 % 1024 * 512
+    canvas[place] = count
+    copy[place] = count
+    count == 1024 and os.write(1, b'!')
+";
+
+#[test]
+fn a_syncfs_between_two_daemons_misses_no_store() {
+    let farm = Farm::up();
+    let [here, there] = [0, 1].map(|node| farm.mount(node).join("canvas"));
+    let copy = farm.dir().join("copy");
+    [&there, &copy].into_iter().for_each(|it| fs::write(it, vec![0; 1024 * 4096]).unwrap());
+    let counts = |path| {
+        let pages = fs::read(path).unwrap();
+        Vec::from_iter(pages.chunks(4096).map(|it| u64::from_ne_bytes(*it.first_chunk().unwrap())))
+    };
+    let root = fs::File::open(farm.mount(0)).unwrap();
+    let mut counter = Command::new("python3");
+    counter.args(["-c", COUNTER]).args([&here, &copy]).stdout(Stdio::piped());
+    let mut counter = counter.spawn().unwrap();
+    counter.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let release = hold_supervisors(&farm, "0");
+    farm.end(0, "USR2");
+    let stored = counts(&copy);
+    rustix::fs::syncfs(&root).unwrap();
+    farm.run("baton evict 0 -c conf/1");
+    let saved = counts(&there);
+    counter.kill().unwrap();
+    release();
+    farm.run("baton dev restart . 0");
+    counter.wait().unwrap();
+    assert_eq!(stored.iter().zip(saved).filter(|(stored, saved)| *stored > saved).count(), 0);
+}

@@ -11,7 +11,7 @@ use std::{
 
 use crate::{
     SOON,
-    common::{Cluster, signals::has_ended, within},
+    common::{Cluster, note_seen, signals::has_ended, within},
 };
 
 type Job = (String, mpsc::Sender<String>);
@@ -40,7 +40,7 @@ impl Farm {
     pub fn run(&self, script: &str) -> String {
         let (done, output) = mpsc::channel();
         self.operator.as_ref().unwrap().0.send((script.into(), done)).unwrap();
-        output.recv().expect("the script failed")
+        output.recv().inspect(|output| note_seen(output)).expect("the script failed")
     }
 
     /// Sends the signal to a node's daemon, and waits for its end.

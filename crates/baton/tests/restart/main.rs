@@ -11,6 +11,8 @@ mod farm;
 mod frame;
 mod sentry;
 mod signals;
+mod slow;
+mod turns;
 mod versions;
 
 use std::{
@@ -21,7 +23,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use common::within;
+use common::{within, write_once};
 use farm::Farm;
 use frame::{Frame, lock, open};
 
@@ -69,9 +71,10 @@ fn lock_waiters_keep_their_places_and_can_still_be_interrupted() {
     lock(&holder, libc::F_OFD_SETLK).unwrap();
     let mut queued = 0;
     let [first, impatient, last] = [0, 0, 2].map(|node| {
-        let mut file = File::options().append(true).open(path(node)).unwrap();
+        let file = File::options().append(true).open(path(node)).unwrap();
         let waiter = thread::spawn(move || {
-            lock(&file, libc::F_OFD_SETLKW).and_then(|()| write!(file, "{node}"))
+            lock(&file, libc::F_OFD_SETLKW)
+                .and_then(|()| write_once(&file, node.to_string().as_bytes()))
         });
         queued += 1;
         within(SOON, || {

@@ -1,6 +1,6 @@
 //! What programs see when neither the daemon nor its supervisor can run.
 
-use crate::{SOON, common::within, failures::fake_release, farm::Farm, signals::OLDER};
+use crate::farm::Farm;
 
 /// Maps a file on node 0, runs its first argument, has node 1 change the file, and runs the second.
 /// With a third, the new bytes must then come.
@@ -85,16 +85,4 @@ fn a_reload_leaves_no_sentry_behind() {
         for try in {1..300}; do [ -e /proc/$old ] || exit 0; sleep 0.1; done
         false",
     );
-}
-
-/// This release would reap it, so the look comes before that starts.
-#[test]
-fn a_release_that_has_no_sentry_is_left_none_to_reap() {
-    let farm = Farm::up();
-    let asleep = "grep -s 'State:.S' /proc/$(cat pid/supervisor-0.mount-sentry)/status || true";
-    within(SOON, || (!farm.run(asleep).is_empty()).then_some(()));
-    let sentry = format!("/proc/{}", farm.run("cat pid/supervisor-0.mount-sentry").trim());
-    let look = format!("{OLDER}; [[ $* = *could-succeed* || ! -e {sentry} ]] || touch \"$0.left\"");
-    let next = fake_release(&farm, "next", &look);
-    farm.run(&format!("baton dev reload . 0 --binary {next}; test ! -e {next}.left"));
 }

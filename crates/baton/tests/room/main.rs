@@ -3,6 +3,7 @@
 mod bystanders;
 #[path = "../common/mod.rs"]
 mod common;
+mod stores;
 
 use std::{
     fs::{self, File},
@@ -141,10 +142,12 @@ fn buffered_writes_wait_for_a_dead_store_that_has_room() {
         done");
     let is_full = |node: usize| common::load::status(&cluster)["nodes"][node]["full"] == true;
     within(PATIENCE, || (0..2).all(is_full).then_some(()));
+    // A new leader of the council could not know of the dead store's room, and would let less be buffered.
+    let dead = if common::load::status(&cluster)["council_leader"] == 4 { 3 } else { 4 };
     // It outlasts two tries to store a chunk. Starting a program later would flush the file.
-    cluster.sh("(sleep 35; baton dev restart . 4; touch restarted) > /dev/null 2>&1 &");
+    cluster.sh(&format!("(sleep 35; baton dev restart . {dead}; touch restarted) &>/dev/null &"));
     let mut file = File::create(cluster.mount(0).join("frame")).unwrap();
-    signal(cluster.pid(4), libc::SIGKILL);
+    signal(cluster.pid(dead), libc::SIGKILL);
     let written = file.write_all(&vec![7; 20 * MIB]);
     within(PATIENCE, || cluster.dir().join("restarted").exists().then_some(()));
     written.unwrap();

@@ -50,10 +50,9 @@ impl Studio {
     /// Twice, since it says that it can be. Gives the paths that it missed, for which alone it may fail.
     fn restore(&self) -> String {
         fs::write(self.dir().join("restore"), recipe(RESTORING, "")).unwrap();
-        self.sh("export TREE BACKUP
+        self.sh("export TREE MIRROR
             for _ in 1 2; do
-                rm -f missed.txt
-                if bash restore >&2; then [ ! -s missed.txt ]; else [ $? = 1 -a -s missed.txt ]; fi
+                if timeout 300 bash restore > missed.txt; then [ ! -s missed.txt ]; else [ $? = 1 -a -s missed.txt ]; fi
             done
             cat missed.txt")
     }
@@ -95,7 +94,6 @@ fn a_ruined_file_is_restored_on_both_sides_of_a_quotas_edge() {
     studio.sh("for dir in a b; do cmp start/image tree/$dir/image; done");
 }
 
-/// An open bug: these steps copy with rsync alone.
 #[test]
 fn restoring_a_ruined_file_reads_none_of_its_holes() {
     let studio = Studio::up(5);
@@ -104,7 +102,21 @@ fn restoring_a_ruined_file_reads_none_of_its_holes() {
     studio.back_up();
     studio.ruin("start");
     fs::write(studio.dir().join("restore"), recipe(RESTORING, "")).unwrap();
-    studio.sh("export TREE BACKUP; timeout 20 bash restore; cmp -n 70000 start/image tree/image");
+    studio.sh("export TREE MIRROR; timeout 60 bash restore; cmp -n 70000 start/image tree/image");
+}
+
+#[test]
+fn users_files_are_not_taken_for_the_restores_own() {
+    let studio = Studio::up(5);
+    let paths = "damaged.car/model damaged.20270110/model damaged.txt lib/.baton-mirror-notes";
+    studio.sh(&format!(
+        "mkdir start tree/damaged.{{car,20270110}}
+        for path in {paths}; do head -c 70000 /dev/urandom | tee start/${{path//[\\/.]}} > tree/$path; done"
+    ));
+    studio.back_up();
+    studio.ruin("start");
+    assert_eq!(studio.restore(), "");
+    studio.sh(&format!("for path in {paths}; do cmp {{vault/,}}tree/$path; done"));
 }
 
 #[test]
@@ -116,7 +128,7 @@ fn restoring_ruined_files_brings_back_all_their_names_and_touches_nothing_else()
         for name in "${AWKWARD[@]/#/./}"; do echo new > "$name/scene"; rm "$name.txt"; chmod 700 "$name"; done
         mv wip/shot wip/final; chmod 750 ."#);
     let mut saved = studio.model("tree");
-    ["tree/today", "vault/lib"].into_iter().for_each(|dir| studio.ruin(dir));
+    ["tree/today", "vault/tree/lib"].into_iter().for_each(|dir| studio.ruin(dir));
     saved.remove(Path::new(UNSAVED));
 
     assert_eq!(studio.restore(), format!("./{UNSAVED}\n"));
@@ -130,7 +142,7 @@ fn restoring_ruined_files_brings_back_all_their_names_and_touches_nothing_else()
     studio.sh("find tree/damaged.* -type d -delete");
     assert_same(&studio.model("tree"), &saved);
     studio.back_up();
-    assert_same(&studio.model("vault"), &saved);
+    assert_same(&studio.model("vault/tree"), &saved);
 }
 
 #[test]
@@ -140,25 +152,24 @@ fn ruined_files_with_the_longest_names_are_restored_within_a_tight_quota() {
         for n in {1..9}; do head -c 70000 /dev/urandom > tree/show/$(printf %0255d $n); done
         baton quota set /show --bytes 850000");
     studio.back_up();
-    studio.ruin("vault/show");
+    studio.ruin("vault/tree/show");
     studio.restore();
     studio.clear_up();
-    assert_same(&studio.in_place(), &studio.model("vault"));
+    assert_same(&studio.in_place(), &studio.model("vault/tree"));
 }
 
 #[test]
-fn the_backup_keeps_a_moved_file_that_it_cannot_read_and_all_that_goes_after_a_failure() {
+fn the_backup_keeps_a_ruined_file_that_is_moved_and_then_deleted() {
     let studio = Studio::up(5);
     studio.sh("mkdir tree/draft; head -c 70000 /dev/urandom | tee frame > tree/draft/frame");
     studio.back_up();
-    studio.ruin("vault/draft");
-    fs::write(studio.dir().join("nightly"), recipe("Backing up", "NEW=failing")).unwrap();
-    studio.sh("mv tree/{draft,final}; export THEN BACKUP LAST
-        refused 'Input/output error' bash nightly; cmp frame vault/draft/frame
-        rm -r tree/final; echo undone > tree/top");
+    studio.ruin("vault/tree/draft");
+    studio.sh("mv tree/{draft,final}; nightly; cmp frame vault/tree/final/frame
+        rm -r tree/final; echo undone > tree/top
+        timeout 60 sh -c 'until baton status > /dev/null; [ $? = 4 ]; do sleep 0.2; done'");
     studio.back_up();
-    studio.sh("cmp frame before-backup-*/draft/frame; grep -q texture before-backup-*/top");
-    assert_same(&studio.model("vault"), &studio.model("tree"));
+    studio.sh("cmp frame vault/kept/*/final/frame; grep -q texture vault/kept/*/top");
+    assert_same(&studio.model("vault/tree"), &studio.model("tree"));
 }
 
 #[test]
@@ -166,24 +177,54 @@ fn the_backup_keeps_a_ruined_file_whose_path_another_has_taken() {
     let studio = Studio::up(5);
     studio.sh("mkdir tree/{a,b}; head -c 70000 /dev/urandom | tee frame > tree/a/f; echo other > tree/b/f");
     studio.back_up();
-    studio.ruin("vault/a");
-    fs::write(studio.dir().join("nightly"), recipe("Backing up", "NEW=failing")).unwrap();
-    studio.sh("mv tree/{a,c}; mv tree/{b,a}; mv tree/{c,b}; export THEN BACKUP LAST
-        refused 'Input/output error' bash nightly; cmp frame vault/a/f
-        rm tree/b/f");
-    studio.back_up();
-    studio.sh("cmp frame before-backup-*/a/f");
+    studio.ruin("vault/tree/a");
+    studio.sh("mv tree/{a,c}; mv tree/{b,a}; mv tree/{c,b}");
+    assert_eq!(studio.restore(), "");
+    studio.sh("cmp frame tree/b/f; grep -q other tree/a/f");
+    studio.clear_up();
+    studio.sh("nightly; cmp frame vault/tree/b/f; grep -q other vault/tree/a/f");
 }
 
 #[test]
-fn a_backup_that_loses_its_mount_deletes_nothing() {
+fn the_backup_keeps_a_ruined_file_that_is_swapped_and_then_deleted() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir tree/{a,b}; head -c 70000 /dev/urandom | tee frame > tree/a/f; echo other > tree/b/f");
+    studio.back_up();
+    studio.ruin("vault/tree/a");
+    studio.sh("mv tree/{a,c}; mv tree/{b,a}; mv tree/{c,b}; nightly; cmp frame vault/tree/b/f
+        rm -r tree/b; timeout 60 sh -c 'until baton status > /dev/null; [ $? = 4 ]; do sleep 0.2; done'
+        nightly; cmp frame vault/kept/*/b/f; grep -q other vault/tree/a/f");
+}
+
+#[test]
+fn a_version_that_is_ruined_before_it_is_copied_replaces_no_good_one() {
+    let studio = Studio::up(5);
+    studio.sh("echo good | tee tree/rewritten > tree/replaced; nightly; mkdir start
+        for name in rewritten new; do head -c 70000 /dev/urandom | tee start/$name > tree/$name; done
+        mv tree/new tree/replaced; echo sound > tree/other");
+    studio.ruin("start");
+    studio.sh("for _ in 1 2; do
+            refused 'tree/replaced: the tree has no good copy' nightly
+            grep -q good vault/tree/rewritten; grep -q good vault/tree/replaced; grep -q sound vault/tree/other
+        done");
+    assert_eq!(studio.restore(), "");
+    studio.sh("grep -q good tree/rewritten; grep -q good tree/replaced");
+    studio.clear_up();
+    studio.back_up();
+    assert_same(&studio.model("vault/tree"), &studio.model("tree"));
+}
+
+#[test]
+fn a_backup_that_loses_its_snapshot_deletes_nothing() {
     let studio = Studio::up(5);
     studio.sh("mkdir tree/out; echo first > tree/out/1");
     studio.back_up();
-    let ender = "rsync() { umount -fl $THEN || true; command rsync \"$@\"; }\n".to_owned();
-    fs::write(studio.dir().join("nightly"), ender + &recipe("Backing up", "NEW=failing")).unwrap();
-    studio.sh("echo second > tree/out/2; export THEN BACKUP LAST
-        if bash nightly; then false; fi; grep first vault/out/1");
+    // This shell holds the pass up after its first megabyte, until its snapshot has been deleted.
+    studio.sh(r#"rm tree/out/1; head -c 3M /dev/urandom > tree/out/2; declare -f forget > held
+        printf 'shift; { stdbuf -o0 head -c 1000000; forget >&2; cat; } | sh -c "$*"\n' >> held
+        refused 'snapshot' baton mirror $TREE $MIRROR --ssh 'bash held'; grep first vault/tree/out/1"#);
+    studio.back_up();
+    assert_same(&studio.model("vault/tree"), &studio.model("tree"));
 }
 
 #[test]
@@ -194,9 +235,8 @@ fn a_lost_root_is_restored_and_the_backup_is_left_alone_until_then() {
     studio.destroy_and_recover(&studio.voters(""));
     studio.sh("grep -q '^[.]: DIRECTORY LOST' affected.txt");
 
-    fs::write(studio.dir().join("nightly"), recipe("Backing up", "NEW=early")).unwrap();
-    studio.sh("rm last; export THEN BACKUP LAST; refused lost+found/to-restore bash nightly");
-    assert_same(&studio.model("vault"), &saved);
+    studio.sh("refused lost+found/to-restore nightly");
+    assert_same(&studio.model("vault/tree"), &saved);
 
     studio.restore();
     assert_same(&studio.in_place(), &saved);
@@ -238,5 +278,5 @@ fn a_lost_directory_that_was_renamed_since_the_backup_is_reported_and_stays_in_t
     assert_eq!(studio.restore().lines().filter(|it| *it == "./final").count(), 1);
     studio.clear_up();
     studio.back_up();
-    studio.sh("grep -q notes before-backup-*/*/notes");
+    studio.sh("grep -q notes vault/kept/*/*/notes");
 }

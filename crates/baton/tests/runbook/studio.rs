@@ -7,10 +7,14 @@ use crate::{
     model::{self, Model},
 };
 
-/// rsync reaches the vault through a remote shell. This one stays on the machine.
+/// The mirror reaches the vault through a remote shell. This one stays on the machine.
 const SHELL: &str = r#"printf '#!/bin/sh\nshift; exec sh -c "$*"\n' > rsh; chmod +x rsh"#;
-const VALUES: &str = r#"export RSYNC_RSH=$PWD/rsh
-    TREE=$(realpath tree) BACKUP=localhost:$PWD/vault THEN=$PWD/then LAST=$PWD/last
+/// After `forget`, a pass has no earlier snapshot to go by.
+const VALUES: &str = r#"export BATON_SSH=$PWD/rsh
+    TREE=$(realpath tree) MIRROR=localhost:$PWD/vault
+    nightly() { timeout 120 baton mirror $TREE $MIRROR; }
+    restore_all() { timeout 120 baton mirror $TREE $MIRROR --restore-all; }
+    forget() { baton snapshot delete $(baton snapshot list | grep -o '^mirror-[^ ]*'); }
     AWKWARD=('#12 final' ';notes' -rf ' padded ' $'new\nline' $'cr\r' $'odd \xff' 'back\x41slash' '*[a]?' "it's" 'a: FILE LOST' 100%s)"#;
 
 /// Its one mount is a workstation's, and `tree` leads there.
@@ -47,7 +51,7 @@ impl Studio {
 
     #[track_caller]
     pub fn back_up(&self) -> String {
-        self.sh(&recipe("Backing up", "NEW=backup-$(date +%s%N)"))
+        self.sh(&recipe("Backing up", ""))
     }
 
     pub fn model(&self, dir: &str) -> Model {

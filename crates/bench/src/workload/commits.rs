@@ -35,8 +35,8 @@ pub struct Locks {
 }
 
 /// The lock belongs to the descriptor, so the threads exclude each other.
-fn set_lock(file: &File, kind: i32) -> io::Result<()> {
-    let range = libc::flock { l_type: kind as _, l_whence: 0, l_start: 0, l_len: 8, l_pid: 0 };
+pub fn set_lock(file: &File, kind: i32, (l_start, l_len): (i64, i64)) -> io::Result<()> {
+    let range = libc::flock { l_type: kind as _, l_whence: 0, l_start, l_len, l_pid: 0 };
     // SAFETY: the call only reads `range`.
     let set = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLKW, &range) } == 0;
     if set { Ok(()) } else { Err(io::Error::last_os_error()) }
@@ -62,12 +62,12 @@ impl Workload for Locks {
         let path = farm.path(worker.mount, COUNTER);
         let open = || File::options().read(true).write(true).open(&path).during("open", &path);
         self.files.with(worker.id, open, |file| {
-            set_lock(file, libc::F_WRLCK).during("lock", &path)?;
+            set_lock(file, libc::F_WRLCK, (0, 8)).during("lock", &path)?;
             let next = self.read(file, &path)? + 1;
             self.begun.fetch_add(1, SeqCst);
             file.write_all_at(&next.to_le_bytes(), 0).during("write", &path)?;
             farm.sync(file, &path)?;
-            set_lock(file, libc::F_UNLCK).during("unlock", &path)?;
+            set_lock(file, libc::F_UNLCK, (0, 8)).during("unlock", &path)?;
             self.acknowledged.fetch_add(1, SeqCst);
             Ok(())
         })

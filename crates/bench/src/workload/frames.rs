@@ -51,22 +51,26 @@ impl Frames {
     }
 
     /// The ledger is never locked during a call, which on a victim might not return.
-    pub fn deliver(&self, farm: &Farm, worker: &Worker) -> Checked {
+    pub fn deliver(&self, farm: &Farm, worker: &mut Worker) -> Checked {
         let (ledger, serial) = (&self.ledgers[worker.id], worker.serial());
         let frame = farm.path(worker.mount, frame_path(serial));
         let draft = frame.with_extension("tmp");
         lock(ledger).doubtful.insert(serial);
         farm.write_new(&draft, &farm.content("frame", serial).bytes(0, FRAME_SIZE))?;
+        worker.stopwatch.lap("frame");
         fs::rename(&draft, &frame).during("rename", &draft)?;
         lock(ledger).delivered(serial);
+        worker.stopwatch.lap("rename");
         self.append(farm, worker)?;
+        worker.stopwatch.lap("record");
 
-        let Some(oldest) = lock(ledger).surplus(FRAMES_KEPT.div_ceil(farm.workers())) else {
-            return Ok(());
-        };
-        let old_frame = farm.path(worker.mount, frame_path(oldest));
-        fs::remove_file(&old_frame).during("unlink", &old_frame)?;
-        lock(ledger).doubtful.remove(&oldest);
+        let surplus = lock(ledger).surplus(FRAMES_KEPT.div_ceil(farm.workers()));
+        if let Some(oldest) = surplus {
+            let old_frame = farm.path(worker.mount, frame_path(oldest));
+            fs::remove_file(&old_frame).during("unlink", &old_frame)?;
+            lock(ledger).doubtful.remove(&oldest);
+        }
+        worker.stopwatch.lap("unlink");
         Ok(())
     }
 

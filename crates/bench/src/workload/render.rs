@@ -55,6 +55,7 @@ impl Render {
 
 impl Workload for Render {
     fn task(&self, farm: &Farm, worker: &mut Worker) -> Checked {
+        worker.stopwatch.start();
         for stat in 0..self.appetite.stats {
             if stat % 10 < MISSES_IN_TEN {
                 self.assets.stat_absent(farm, worker)?;
@@ -62,13 +63,17 @@ impl Workload for Render {
                 self.assets.stat(farm, worker)?;
             }
         }
+        worker.stopwatch.lap("stats");
         self.assets.read_scene(farm, worker)?;
+        worker.stopwatch.lap("scene");
         for _ in 0..self.appetite.tiles {
             self.assets.read_tile(farm, worker)?;
         }
+        worker.stopwatch.lap("tiles");
         for _ in 0..self.appetite.cold_files {
             self.archive.read_next(farm, worker.mount)?;
         }
+        worker.stopwatch.lap("cold files");
         self.frames.deliver(farm, worker)
     }
 

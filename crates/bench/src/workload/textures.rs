@@ -1,6 +1,6 @@
 //! `textures`: the calls of USD opening a stage and of OpenImageIO sampling mip-mapped textures.
 //!
-//! journal/traces-of-real-programs.md says which numbers were traced and which are assumed.
+//! journal/measurements/traces-of-real-programs.md says which numbers were traced and which are assumed.
 
 use std::fs::{self, File};
 use std::path::PathBuf;

@@ -105,13 +105,19 @@ impl Cluster {
 
     /// Signals a node's daemon as its service manager would, and waits for it to end.
     pub fn end(&self, node: u32, signal: Signal) -> anyhow::Result<()> {
+        let process = self.signal(node, signal)?;
+        let ended = poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&PATIENCE.try_into()?))?;
+        ensure!(ended == 1, "node {node} did not end on {signal:?}");
+        Ok(())
+    }
+
+    /// Signals only the node's daemon, and gives a descriptor for it.
+    pub fn signal(&self, node: u32, signal: Signal) -> anyhow::Result<std::os::fd::OwnedFd> {
         let pid = fs::read_to_string(self.path(&format!("cluster/pid/node-{node}.pid")))?;
         let pid = pid.trim().parse().ok().and_then(Pid::from_raw).context("a bad pid file")?;
         let process = pidfd_open(pid, PidfdFlags::empty())?;
         pidfd_send_signal(&process, signal)?;
-        let ended = poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&PATIENCE.try_into()?))?;
-        ensure!(ended == 1, "node {node} did not end on {signal:?}");
-        Ok(())
+        Ok(process)
     }
 
     pub fn grow(&self) -> anyhow::Result<()> {

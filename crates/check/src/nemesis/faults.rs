@@ -16,6 +16,8 @@ use crate::episode::{Fault, TOLERATED};
 const FLAP: Rhythm = Rhythm { bad: 500..3_000, good: 1_000..2_000 };
 /// Milliseconds for which a slow disk stalls, and works.
 const STUTTER: Rhythm = Rhythm { bad: 200..2_500, good: 20..50 };
+/// Milliseconds for which a starved daemon is stopped, and runs.
+const STARVE: Rhythm = Rhythm { bad: 100..140, good: 15..25 };
 /// What a node logs when it gives up on its disk, and when it sets damaged metadata aside.
 const OUT_OF_SERVICE: &str = "this node has stopped storing data";
 const DAMAGED: &str = "it will be rebuilt once the cluster can do without it";
@@ -63,12 +65,15 @@ pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::DrainDead => {
             cluster.act("kill", victims).and_then(|()| cluster.operate(&["drain"], victims))
         }
+        Fault::KnownDeath => cluster
+            .act("kill", victims)
+            .and_then(|()| cluster.operate(&["evict", "--dead"], victims)),
         Fault::Grow => cluster.grow(),
         Fault::CarryOn => operator::carry_on(cluster, blow),
         Fault::Maintain => {
             cluster.operate(&["maintenance"], victims).and_then(|()| cluster.act("kill", victims))
         }
-        Fault::Flap | Fault::SlowDisk | Fault::Saturate => Ok(()),
+        Fault::Flap | Fault::SlowDisk | Fault::Saturate | Fault::Starve => Ok(()),
         Fault::ClockJump => anyhow::bail!("nodes on one machine share its clock"),
     }
 }
@@ -100,6 +105,10 @@ pub fn sustain(cluster: &Cluster, blow: &Blow, until: Instant, seed: u64) -> any
             thread::sleep(LONG_STALL);
             freeze(false)?;
         }
+        Fault::Starve => STARVE.play(until, seed, |is_stopped| {
+            let signal = if is_stopped { Signal::STOP } else { Signal::CONT };
+            victims.iter().try_for_each(|&node| cluster.signal(node, signal).map(drop))
+        })?,
         Fault::Tangle => tangle(cluster, until, seed)?,
         Fault::Saturate => saturate(until),
         _ => {}
@@ -114,14 +123,14 @@ pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::Kill | Fault::PowerCut | Fault::Wipe | Fault::RollBack => {
             cluster.act("restart", victims)
         }
-        Fault::LoseWrites | Fault::FailSync => cluster.act("restart", victims),
+        Fault::LoseWrites | Fault::FailSync | Fault::KnownDeath => cluster.act("restart", victims),
         Fault::Tangle => cluster.act("heal", victims),
         Fault::CarryOn => cluster.act("restart", &[&victims[..TOLERATED], &blow.wiped].concat()),
         Fault::Maintain => {
             cluster.act("restart", victims)?;
             cluster.operate(&["maintenance", "--end"], victims)
         }
-        Fault::Cancel => Ok(()),
+        Fault::Cancel | Fault::Starve => Ok(()),
         Fault::Crash | Fault::Stop | Fault::Restart => cluster.act("restart", victims),
         Fault::Corrupt => {
             cluster.act("restart", victims).and_then(|()| cluster.expect_in_logs(victims, DAMAGED))

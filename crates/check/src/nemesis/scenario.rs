@@ -82,6 +82,10 @@ pub enum Scenario {
     Operate,
     /// Other programs keep every core busy.
     Saturate,
+    /// A daemon gets so little of a CPU that it is set aside. No call may fail.
+    Starve,
+    /// A node is killed and declared dead, and returns while its copies are being replaced.
+    KnownDeath,
     /// Faults of every kind and length, one after another.
     Random,
     /// Pairs of faults, the second striking while the cluster deals with the first.
@@ -248,6 +252,8 @@ impl Scenario {
             ],
             Self::Operate => operator::plan(targets, rng),
             Self::Saturate => vec![Blow::new(Fault::Saturate, &[], seconds)],
+            Self::Starve => vec![Blow::new(Fault::Starve, one, PAST_PATIENCE)],
+            Self::KnownDeath => vec![Blow::new(Fault::KnownDeath, one, STALL)],
             Self::Random => random(targets, Duration::from_secs(seconds), rng),
             Self::Soak => soak(targets, Duration::from_secs(seconds), rng),
         }

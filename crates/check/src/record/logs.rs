@@ -51,7 +51,9 @@ fn append_one(site: &Site, log: Log, kept: Option<File>, keep: bool) -> Step<Opt
     site.act(Op::Append { log, record, syncs: keep }, || {
         let mut file =
             kept.map_or_else(|| site.open_file(&path(log), OFlags::WRONLY | OFlags::APPEND), Ok)?;
-        file.write_all(&bytes)?;
+        // `write_all` would hide a refusal, which is `EINTR`.
+        let written = file.write(&bytes)?;
+        file.write_all(&bytes[written..])?;
         if keep { file.sync_all().map(|()| Some(file)) } else { close(file).map(|()| None) }
     })
 }

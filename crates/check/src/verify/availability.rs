@@ -60,6 +60,10 @@ pub fn check(history: &History) -> Finding {
             let what = match call.errno() {
                 None => "a call hung".into(),
                 Some(_) if call.op == Op::Sentry => "a healthy node lost its lease".into(),
+                // Only a few breaches of a kind are shown, and these must not stand for other calls.
+                Some(libc::EINTR) if matches!(call.op, Op::Append { .. }) => {
+                    "an append was interrupted".into()
+                }
                 Some(errno) => format!("errno {errno}"),
             };
             finding.breach(history, &what, [call]);

@@ -10,11 +10,13 @@ pub const CANDIDATES_MAX: usize = 32 * 1024;
 const RELEVANT_FOR: Duration = Duration::from_secs(60);
 
 /// How near to a chunk a reader has missed. The number is how much that says for the chunk.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Nearness {
     Tree = 1,
     Directory = 2,
     Chunk = 8,
+    /// It replaces one that readers keep coming back to. It goes before all others, and waits for no credit.
+    Successor = 1 << 20,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +59,11 @@ impl Candidates {
         {
             self.all.remove(&worst);
         }
+    }
+
+    pub fn has_successor(&self) -> bool {
+        let best = self.order.first().map(|(_, chunk)| self.all[chunk].weight);
+        best.is_some_and(|weight| weight >= Nearness::Successor as u32)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -4,16 +4,21 @@ use std::time::Duration;
 
 use baton_host::Time;
 
-/// The bucket holds this long a share of the budget. So a new working set comes all at once, while
-/// one that never fits costs no more than the budget.
+/// The bucket holds this long a share of the budget. So a new working set can come all at once, if there
+/// is [credit](super::credit) for it.
 const BURST: Duration = Duration::from_secs(512);
 /// The most pieces in flight.
 const WINDOW_MAX: f32 = 8.0;
 /// A fetch has queued if it takes this much longer than twice the quickest.
 const QUEUEING: Duration = Duration::from_millis(2);
+/// A new connection takes so many round trips more: two for its handshakes, and five for a piece in TCP's slow start.
+/// Among hundreds of stores most are new at a job's start, and that must not pass for a queue.
+const COLD_ROUND_TRIPS: u32 = 7;
 /// If even one piece at a time queues, prefetch rests this many times as long as it was late.
 const REST_FACTOR: u32 = 4;
 const REST_MAX: Duration = Duration::from_secs(1);
+/// After a fetch has queued, no piece goes beside a reader's for this long: that would queue behind it.
+const CROWDED_FOR: Duration = Duration::from_secs(1);
 /// After this long the quickest fetch is forgotten, in case the network has changed.
 const QUICKEST_FOR: Duration = Duration::from_secs(600);
 
@@ -25,6 +30,7 @@ pub struct Throttle {
     /// The pieces that were in flight then have been answered for already.
     halved_at: Time,
     rests_until: Time,
+    pub crowded_until: Time,
     quickest: Option<(Duration, Time)>,
 }
 
@@ -39,6 +45,7 @@ impl Throttle {
             in_flight,
             halved_at,
             rests_until,
+            crowded_until: Time::default(),
             quickest,
         }
     }
@@ -64,20 +71,44 @@ impl Throttle {
         self.in_flight -= 1;
     }
 
-    /// A fetch from another node, a reader's or our own, has just ended.
-    pub fn measured(&mut self, asked: Time, now: Time) {
+    /// A fetch from another node, a reader's or our own, has just ended. Unless it `was_warm`, it may have needed a new connection.
+    pub fn measured(&mut self, asked: Time, now: Time, was_warm: bool) {
         let took = now - asked;
         if self.quickest.is_none_or(|(least, at)| took < least || now - at > QUICKEST_FOR) {
             self.quickest = Some((took, now));
         }
-        let late = took.saturating_sub(self.round_trip() * 2 + QUEUEING);
+        let round_trips = if was_warm { 2 } else { 2 + COLD_ROUND_TRIPS };
+        let late = took.saturating_sub(self.round_trip() * round_trips + QUEUEING);
         if late.is_zero() {
             self.window = WINDOW_MAX.min(self.window + 1.0 / self.window);
-        } else if asked >= self.halved_at {
+            return;
+        }
+        self.crowded_until = now + CROWDED_FOR;
+        if asked >= self.halved_at {
             if self.window <= 1.0 {
                 self.rests_until = now + REST_MAX.min(late * REST_FACTOR);
             }
             (self.window, self.halved_at) = ((self.window / 2.0).max(1.0), now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_connections_round_trips_are_no_queue_but_it_can_meet_one() {
+        for (round_trips, was_warm, has_queued) in
+            [(8, false, false), (8, true, true), (12, false, true)]
+        {
+            let (mut throttle, round_trip) = (Throttle::new(1 << 20), Duration::from_millis(3));
+            throttle.measured(Time(0), Time(0) + round_trip, true);
+            throttle.measured(Time(0), Time(0) + round_trip * round_trips, was_warm);
+            assert_eq!(
+                (throttle.window < 2.0, throttle.crowded_until > Time(0)),
+                (has_queued, has_queued)
+            );
         }
     }
 }

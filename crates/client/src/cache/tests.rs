@@ -42,7 +42,7 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         allowance: Default::default(),
         forfeits: None,
     };
-    let facts = Facts { views: vec![view], names, page };
+    let facts = Facts { views: vec![view], names, page, ..Facts::default() };
     Answer {
         stamp: Stamp::default(),
         expiry: 0,

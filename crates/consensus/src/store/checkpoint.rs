@@ -70,7 +70,8 @@ impl Store {
 
     fn wants_trim(&self) -> bool {
         self.room.get().is_tight
-            && self.contents.get().have_fallen(self.config.checkpoint_bytes / 8)
+            && (self.trims_owed.get() > 0
+                || self.contents.get().have_fallen(self.config.checkpoint_bytes / 8))
     }
 
     pub(super) fn backlog(&self) -> u64 {
@@ -84,6 +85,7 @@ impl Store {
             // A table may hold half of a command.
             return;
         }
+        tracing::debug!(room = ?self.room.get(), debt = self.debt(), credit = self.credit(), "a checkpoint begins");
         let groups = self.groups.borrow().clone();
         let (records, log_bytes) = (self.recorded.get(), self.log_bytes.get());
         let (erased, level) = (self.erased.borrow().clone(), self.host.level().get());
@@ -99,11 +101,12 @@ impl Store {
         self.has_garbage.set(false);
 
         // Recovery takes a log that ends before its checkpoint for a damaged one.
-        self.sync_finished.until(|| self.synced.get() >= records).await;
+        self.until_synced_to(records).await;
         let (state, directory) = (self.state.borrow().clone(), self.directory.clone());
         let least_size = self.config.checkpoint_bytes * SHRINK_ABOVE;
         // What the last checkpoint deleted is free only after this one, as its readers have moved on.
         let marker = self.wants_trim().then(|| [self.host.random(), self.host.random()]);
+        self.trims_owed.update(|owed| owed.saturating_sub(1));
         let saving = self.host.blocking(move || {
             state.checkpoint(&manifest, &writes, &arriving)?;
             let content = state.content_bytes()?;

@@ -7,7 +7,7 @@
 //! How many pages an entry costs shows only once it has been applied. So applying waits for a
 //! checkpoint too, and none is larger than the credit and one entry.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use super::Store;
 
@@ -24,6 +24,8 @@ const BALLAST_CREDIT_MAX: u64 = 16 << 20;
 /// A store that is needed may owe this share of what is left. The pages that one checkpoint replaces
 /// are of no use to the next, and a key may cost a branch and a neighbour as well as its leaf.
 const CREDIT_SHARE: u64 = 4;
+/// On a tight disk, a snapshot that is being sent may cost this share of the free space.
+const VIEW_SHARE: u64 = 4;
 
 /// What the role knows of its disk.
 #[derive(Clone, Copy, Debug)]
@@ -97,9 +99,15 @@ impl Store {
         self.groups.borrow().values().map(|it| it.table.unsaved_keys() * COST_PER_KEY).sum()
     }
 
-    /// Whether committed commands must wait for a checkpoint. If so, one is due.
+    /// Whether committed commands must wait for a checkpoint. If so, one is due. A disk that is not yet tight
+    /// counts too, since a replica that catches up can owe many times its free space before the role next measures.
     pub fn holds_commands_back(&self) -> bool {
-        self.room.get().is_tight && self.debt_for_keys() > self.credit()
+        self.debt_for_keys() > self.credit()
+    }
+
+    /// Whether work may have to wait for checkpoints, which must then follow each other with no pause.
+    pub fn is_short_of_credit(&self) -> bool {
+        self.room.get().is_tight || self.holds_commands_back()
     }
 
     /// The most debt that the disk can bear.
@@ -112,6 +120,20 @@ impl Store {
     pub(super) fn outgrows_ballast(&self) -> bool {
         let floor = self.room.get().floor;
         floor > 0 && self.backlog() * COST_PER_BYTE > floor
+    }
+
+    /// No page is used again while a view of a table is held, so each checkpoint takes new room, whatever its
+    /// credit. Drop the view when this returns. Trims then give that room back, or each try would keep some.
+    pub async fn until_a_view_costs_too_much(&self) {
+        // What a trim has just given back shows only when the role next measures.
+        let most = Cell::new(0);
+        let is_too_much = |room: Room| {
+            most.update(|most: u64| most.max(room.free));
+            room.is_tight && room.free < most.get() - most.get() / VIEW_SHARE
+        };
+        self.checkpoint_finished.until(|| is_too_much(self.room.get())).await;
+        // The pages are free only after the first.
+        self.trims_owed.set(2);
     }
 
     /// The role measures only now and then, and a debt that has been paid must show at once. Space that

@@ -57,6 +57,7 @@ impl Drop for Listed {
 pub fn cramped() -> Config {
     Config {
         cache_bytes: 64 * 1024,
+        row_cache_bytes: 256 * 1024,
         checkpoint_bytes: 32 * 1024,
         catch_up_bytes: 8 * 1024,
         piece_bytes: 8 * 1024,
@@ -248,7 +249,7 @@ impl Cluster {
         self.shared.promised.borrow().get(&group).copied().unwrap_or(0)
     }
 
-    async fn as_leader<T: 'static>(
+    pub async fn as_leader<T: 'static>(
         &self,
         node: u32,
         group: u32,

@@ -9,7 +9,7 @@ use futures::future::join_all;
 
 use crate::{
     cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, ids, others},
-    ledger::Write,
+    ledger::{Write, count},
 };
 
 fn slow_disk(cluster: &Cluster, node: u32, latency: Duration) {
@@ -221,4 +221,25 @@ fn a_commit_takes_two_messages_two_answers_and_three_syncs() {
         counters.syncs <= 50 * 3 + ticks * 4 && counters.packets <= 50 * 4 + ticks * 16,
         "{counters:?}"
     );
+}
+
+#[test]
+fn an_urgent_command_is_answered_before_the_rest_of_its_batch_is_applied() {
+    for (urgent, applied_by_each_answer) in [(None, [3, 3, 3]), (Some(1), [2, 2, 3])] {
+        let cluster = Cluster::new(0, 1, Config::default());
+        let (node, world) = (cluster.await_leader(0).1, cluster.world.clone());
+        let answers = cluster.as_leader(node, 0, async move |group, term| {
+            let began = world.now();
+            let propose = async |id| {
+                let write = Write { id, padding: Vec::new() };
+                group.propose_with(term, &write, urgent == Some(id)).await.unwrap();
+                (count(group.table()), world.now() - began)
+            };
+            Some(join_all([0, 1, 2].map(propose)).await)
+        });
+        let (applied, waits): (Vec<_>, Vec<_>) =
+            cluster.world.block_on(answers).unwrap().into_iter().unzip();
+        assert_eq!(applied, applied_by_each_answer);
+        assert!(waits[2] - waits[0] < MS / 10, "the last waited for a tick: {waits:?}");
+    }
 }

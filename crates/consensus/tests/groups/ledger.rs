@@ -32,6 +32,13 @@ fn key(number: u64) -> Vec<u8> {
     format!("key{:04}", number % KEYS).into_bytes()
 }
 
+/// A read of one key goes through the cache of rows, and a scan does not.
+fn assert_cache_agrees(table: &Table, key: &[u8]) {
+    let cached = [table.get(key), table.read_often(key, |value| Some(value.to_vec().into()))];
+    let scanned = table.last_in(key, &[key, &[0]].concat()).map(|(_, value)| value);
+    assert!(table.is_poisoned() || cached.iter().all(|value| *value == scanned));
+}
+
 impl Machine for Checked {
     type Command = Write;
     /// The count, with this command.
@@ -45,6 +52,7 @@ impl Machine for Checked {
         let seen = neighbours.fold(count, |hash, (key, value)| {
             xxh3_64_with_seed(&value, xxh3_64_with_seed(&key, hash))
         });
+        [&own, &key(seen >> 1), COUNT].iter().for_each(|key| assert_cache_agrees(table, key));
         table.put(COUNT, count.to_le_bytes().to_vec());
         table.put(
             &own,

@@ -107,7 +107,7 @@ impl IdentityFile {
         self.level = self.level.max(level);
     }
 
-    /// Shuts earlier releases out, which is all the migration that there is. Both slots are written,
+    /// Shuts earlier releases out, which is all that a disk needs. Both slots are written,
     /// since the first might rot.
     pub fn upgrade(&mut self, identity: &Identity) -> io::Result<()> {
         if std::mem::take(&mut self.is_outdated) {
@@ -132,9 +132,9 @@ impl IdentityFile {
     }
 }
 
-/// The level that the disk is at. It fails only for one that this release does not read: other trouble
+/// The level that the disk is at, unless it is blank. It fails only for one that this release does not read: other trouble
 /// is the agent's.
-pub fn check_format(disk: &dyn Disk) -> io::Result<Level> {
+pub fn check_format(disk: &dyn Disk) -> io::Result<Option<Level>> {
     let (mut slots, mut level) = (vec![0; 2 * SLOT_BYTES], None);
     let _ = disk.open(PATH, false).and_then(|file| file.read_at(&mut slots, 0));
     for slot in slots.chunks(SLOT_BYTES).map(read_slot) {
@@ -144,7 +144,7 @@ pub fn check_format(disk: &dyn Disk) -> io::Result<Level> {
             _ => {}
         }
     }
-    Ok(level.unwrap_or(Level::FIRST))
+    Ok(level)
 }
 
 /// Fails only for a disk that names another cluster or another node. It writes nothing.

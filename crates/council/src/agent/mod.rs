@@ -1,5 +1,7 @@
 //! The agent, which runs on every storage node.
 
+pub(crate) mod acls;
+mod batches;
 mod disk;
 mod excuses;
 pub mod identity;
@@ -88,6 +90,7 @@ struct Agent {
     stored_through: Cell<u64>,
     /// Who last answered a report, and when that was sent.
     heard: Cell<Option<(NodeId, Time)>>,
+    briefed: Signal,
     /// These three are as of that report.
     seat_counts: RefCell<Vec<(NodeId, u64)>>,
     overdue: RefCell<Overdue>,
@@ -106,6 +109,7 @@ struct Agent {
     lists_lost_changes: Cell<bool>,
     load: RefCell<Option<(StoreLoad, Time)>>,
     vitals: Vitals,
+    batch: batches::Batch,
     failure: RefCell<Option<Error>>,
     /// Notified when the map, the seat or what is known of the disk changes.
     changed: Signal,
@@ -133,6 +137,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
             agent.keep_stamping().boxed_local(),
             agent.keep_storing_map(&nudges).boxed_local(),
             agent.follow_level().boxed_local(),
+            agent.pass_on_declaration().boxed_local(),
             agent.make_itself_known().boxed_local(),
         ];
         try_join_all(duties).await.map(|ends| ends[0])
@@ -192,6 +197,7 @@ impl Agent {
             founders,
             charter: RefCell::new(charter.map(Rc::new)),
             refounding: Gate::new(1),
+            batch: Default::default(),
             groups: OnceCell::new(),
             seat_counts: RefCell::new(identity.seat_counts.clone()),
             identity: RefCell::new(identity),
@@ -203,6 +209,7 @@ impl Agent {
             first_new_shard: OnceCell::new(),
             stored_through: Cell::new(0),
             heard: Cell::new(None),
+            briefed: Signal::default(),
             overdue: RefCell::default(),
             absences: RefCell::default(),
             askers: RefCell::default(),

@@ -19,6 +19,7 @@ use crate::{
 };
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+const BRIEFING_WITHIN: Duration = Duration::from_millis(100);
 /// A store reports every second. One that has not for this long is hung, or has stopped.
 const VOUCHES_LAST: Duration = Duration::from_secs(3);
 
@@ -77,7 +78,10 @@ impl Agent {
         if !is_own_role && from.role != Role::Admin {
             return None;
         }
-        let _ = self.host().timeout(HOLD, self.changed.until(|| self.version() > watch.have)).await;
+        // A role has little to learn between briefings, and an answer with one needs no wake-up of its own.
+        let patience = if watch.have == 0 { HOLD } else { REPORT_EVERY + BRIEFING_WITHIN };
+        let news = race(self.changed.until(|| self.version() > watch.have), self.briefed.wait());
+        let _ = self.host().timeout(patience, news).await;
         let (_, sent) = self.heard.get()?;
         Some(Watched {
             update: self.history.borrow().since(watch.have),
@@ -111,6 +115,7 @@ impl Agent {
             known_trios = report.trios.or(known_trios).filter(|_| !briefing.wants_trios);
             self.heard.set(Some((briefing.leader, sent)));
             self.take_briefing(briefing);
+            self.briefed.notify();
             let behind = nudges
                 .arrived
                 .until(|| nudges.version.get() > self.version() || nudges.has_news.get());
@@ -123,13 +128,16 @@ impl Agent {
         let nudges = Rc::new(Nudges::default());
         let (heard, agent) = (nudges.clone(), self.clone());
         self.rpc.listen(move |from, Nudge { version }| {
-            if agent.has_removed(from.node) {
-                agent.dismiss(from);
-            } else if from.role == Role::Council {
+            if from != (Address { node: agent.host().node(), role: Role::Shard }) {
+                if agent.has_removed(from.node) {
+                    return agent.dismiss(from);
+                } else if from.role != Role::Council {
+                    return;
+                }
                 agent.link.suggest(from.node);
-                heard.version.set(heard.version.get().max(version));
-                heard.arrived.notify();
             }
+            heard.version.set(heard.version.get().max(version));
+            heard.arrived.notify();
         });
         nudges
     }

@@ -11,14 +11,20 @@ use baton_wire::{
     timing::{HOLD, RESIGN_DELAY_MAX},
 };
 use bytes::Bytes;
-use futures::{FutureExt, future::LocalBoxFuture};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, join_all},
+};
 use serde::Serialize;
 
-use super::Agent;
+use super::{
+    Agent,
+    batches::{ANSWER_WITHIN, ANSWERS_BYTES_MAX},
+};
 use crate::{
     LABEL_MAX,
     leader::{Answer, Leader},
-    messages::{CheckIn, Disclaim, Forward, Register, Report},
+    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report},
     recover::messages::GetLife,
 };
 
@@ -63,6 +69,7 @@ impl Agent {
         routes.add(&[Role::Mount], Leader::renew);
         routes.add(&[Role::Mount], Leader::renew_with_window);
         routes.add(&[Role::Mount], Leader::leave);
+        routes.add(&[Role::Mount], Leader::report_crash);
         routes.add(ANYONE, Leader::need_trio);
         routes.add(&[Role::Shard], Leader::announce);
         routes.add(&[Role::Shard], Leader::find_straggler);
@@ -80,10 +87,12 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::get_map);
         routes.add_policy(Leader::finish_upgrade);
         routes.add_policy(Leader::set_standing);
+        routes.add_policy(Leader::park);
         routes.add_policy(Leader::invite);
         routes.add_policy(Leader::invite_limited);
         routes.add(&[Role::Admin], Leader::admit);
         routes.add(&[Role::Admin], Leader::evict);
+        routes.add(&[Role::Admin], Leader::declare_dead);
         routes.add(&[Role::Admin], Leader::write_off);
         routes.add(&[Role::Admin], Leader::write_off_disks);
         routes.add(&[Role::Admin], Leader::abandon);
@@ -95,6 +104,11 @@ impl Agent {
         routes.add_policy(Leader::drop_snapshot);
         routes.add_policy(Leader::set_schedule);
         routes.add(&[Role::Shard], Leader::report_pinned);
+        routes.add(&[Role::Shard], Leader::want_acls);
+        routes.add(&[Role::Shard], Leader::report_acls);
+        routes.add(&[Role::Mount], Leader::dropped_acls);
+        routes.add_policy_of(&[Role::Admin, Role::Council], Leader::declare_acls);
+        routes.add_policy(Leader::survey_acls);
         routes.add_policy(Leader::set_quota);
         routes.add_policy(Leader::remove_quota);
         routes.add(&[Role::Shard], Leader::share_accounts);
@@ -103,6 +117,8 @@ impl Agent {
         let routes = Rc::new(routes);
         let relayer = routes.clone();
         self.rpc.serve(move |from, relay: Relay| relayer.clone().relay(from, relay));
+        let unpacker = routes.clone();
+        self.rpc.serve(move |seat, all: ForwardAll| unpacker.clone().take_batch(seat, all));
         self.rpc.serve(move |seat, forward: Forward| routes.clone().take_forward(seat, forward));
         let agent = self.clone();
         self.rpc.serve(move |from, ResignCouncil| agent.clone().resign(from));
@@ -159,7 +175,7 @@ impl Agent {
     }
 
     /// The leader according to this node's own replica.
-    fn raft_leader(&self) -> Option<NodeId> {
+    pub(super) fn raft_leader(&self) -> Option<NodeId> {
         self.seat.borrow().as_ref()?.group.leader()
     }
 
@@ -194,12 +210,24 @@ impl Routes {
         T: Serialize + 'static,
         F: Future<Output = Answer<T>> + 'static,
     {
+        self.add_policy_of(&[Role::Admin], handler);
+    }
+
+    fn add_policy_of<C, T, F>(
+        &mut self,
+        roles: &'static [Role],
+        handler: fn(Rc<Leader>, NodeId, C) -> F,
+    ) where
+        C: Call<Reply = Led<T>>,
+        T: Serialize + 'static,
+        F: Future<Output = Answer<T>> + 'static,
+    {
         let decide = move |leader: Rc<Leader>, node, request| async move {
             let answer = handler(leader.clone(), node, request).await?;
             leader.await_policy_stored().await;
             Ok(answer)
         };
-        self.add_with(&[Role::Admin], decide, |_| None);
+        self.add_with(roles, decide, |_| None);
     }
 
     /// For a request from a node that may not be in the map, and so says where it listens.
@@ -246,6 +274,9 @@ impl Routes {
             return self.dispatch(from, &relay).await;
         }
         let forward = Forward { from, relay };
+        if agent.may_batch(&forward.relay) {
+            return agent.forward_in_batch(forward).await;
+        }
         let deposed = agent.changed.until(|| agent.raft_leader() != Some(leader));
         match race(agent.rpc.call(leader, &forward, FORWARD_WAIT), deposed).await {
             Either::Left(reply) => reply.ok()?,
@@ -254,13 +285,36 @@ impl Routes {
     }
 
     /// Only a seat is believed about whom it speaks for.
+    fn is_seat(&self, peer: Address) -> bool {
+        peer.role == Role::Council
+            && self.agent.seat.borrow().as_ref().is_some_and(|seat| {
+                let members = seat.group.members();
+                members.voters.iter().chain(&members.learners).any(|it| it.node == peer.node)
+            })
+    }
+
     async fn take_forward(self: Rc<Self>, seat: Address, forward: Forward) -> Option<Bytes> {
-        let members = self.agent.seat.borrow().as_ref()?.group.members();
-        let is_seat = members.voters.iter().chain(&members.learners).any(|it| it.node == seat.node);
-        if seat.role != Role::Council || !is_seat {
-            return None;
-        }
+        self.is_seat(seat).then_some(())?;
         self.dispatch(forward.from, &forward.relay).await
+    }
+
+    async fn take_batch(self: Rc<Self>, seat: Address, all: ForwardAll) -> Vec<Option<Bytes>> {
+        if !self.is_seat(seat) {
+            return Vec::new();
+        }
+        let answer = async |Forward { from, relay }: &Forward| {
+            self.agent.host().timeout(ANSWER_WITHIN, self.dispatch(*from, relay)).await.ok()?
+        };
+        let mut bytes = 0;
+        let mut fits = |answer: &Bytes| {
+            bytes += answer.len();
+            bytes <= ANSWERS_BYTES_MAX
+        };
+        join_all(all.0.iter().map(answer))
+            .await
+            .into_iter()
+            .map(|it| it.filter(&mut fits))
+            .collect()
     }
 
     async fn dispatch(&self, from: Address, relay: &Relay) -> Option<Bytes> {

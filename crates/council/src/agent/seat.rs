@@ -68,10 +68,11 @@ impl Agent {
     async fn open_groups(&self) -> Result<&Groups<Council>, Error> {
         // The more seats that have a stamp, the fewer failures can hide an older copy of its disk.
         // So spares stay off here, though they save the shards about a fifth of their CPU
-        // (journal/three-syncs-a-commit.md). What they would save the council was not measured.
-        // They suit only a group that keeps no stamps (journal/a-disk-that-is-a-moment-old.md).
+        // (journal/decisions/speed/three-syncs-a-commit.md). What they would save the council was not measured.
+        // They suit only a group that keeps no stamps (journal/decisions/correctness/a-disk-that-is-a-moment-old.md).
         let config = baton_consensus::Config {
             has_spares: false,
+            row_cache_bytes: 4 << 20,
             allocated_ahead: 512 << 10,
             succession: self.config.succession.clone(),
             ..Default::default()

@@ -31,6 +31,7 @@ impl Agent {
             let has_newcomers = transients != stored_transients && self.host().now() >= due;
             if version > 0 && (policy != stored || has_newcomers) {
                 due = self.host().now() + gap;
+                let is_awaited = policy != stored;
                 match self.store_map().await {
                     Ok(()) => (stored, stored_transients) = (policy, transients),
                     // Full disks must not keep an operator from deleting snapshots, or adding nodes.
@@ -41,7 +42,9 @@ impl Agent {
                         ) => {}
                     Err(error) => return Err(error.into()),
                 }
-                nudges.report_soon();
+                if is_awaited {
+                    nudges.report_soon();
+                }
             }
             self.stored_through.set(version);
         }

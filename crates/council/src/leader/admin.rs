@@ -5,8 +5,8 @@ use std::{rc::Rc, time::Duration};
 use baton_wire::{
     Address, NodeId, Role, SessionId,
     admin::{
-        Abandon, Denied, Evict, GetMap, GetStatus, Invite, InviteLimited, Safety, SetRebuildCap,
-        SetStanding, Status, WriteOff, WriteOffDisks,
+        Abandon, DeclareDead, Denied, Evict, GetMap, GetStatus, Invite, InviteLimited, Park,
+        Safety, SetRebuildCap, SetStanding, Status, WriteOff, WriteOffDisks,
     },
     council::Forfeit,
     limits,
@@ -82,6 +82,21 @@ impl Leader {
         self.log(Command::SetStanding(node, standing)).await
     }
 
+    pub async fn park(
+        self: Rc<Self>,
+        _: NodeId,
+        Park { nodes, parking }: Park,
+    ) -> Answer<Result<(), Denied>> {
+        self.confirm().await?;
+        if self.council.state().map().level < Park::LEVEL {
+            return Ok(Err(Denied::OldRelease));
+        }
+        // The entry is written at the host's level, which may be a moment behind the map's.
+        self.host().level().learn(Park::LEVEL);
+        tracing::info!(?nodes, ?parking, "an operator is parking nodes");
+        self.log(Command::Park(nodes, parking)).await
+    }
+
     pub async fn invite(self: Rc<Self>, _: NodeId, invite: Invite) -> Answer<()> {
         self.commit(Command::Invite(invite.node, invite.endpoint)).await
     }
@@ -113,12 +128,47 @@ impl Leader {
         } else if !self.council.state().map().has_expired(session) {
             return Ok(Err(Denied::Unknown));
         }
-        let has_settled = |map: &ClusterMap| {
-            let number = map.sessions.get(&session.node).map_or(0, |info| info.expiry);
-            map.has_expired(session) && number <= map.expiry_settled
-        };
-        self.council.until(|state| has_settled(state.map())).await;
+        self.await_settled_expiry(session).await;
         Ok(Ok(()))
+    }
+
+    /// A wrong word costs errors and copying, and no promise: an expiry is safe whenever it comes, and it still
+    /// waits out the session's window.
+    pub async fn declare_dead(
+        self: Rc<Self>,
+        _: NodeId,
+        DeclareDead { node }: DeclareDead,
+    ) -> Answer<Result<(), Denied>> {
+        self.confirm().await?;
+        let Some(info) = self.council.state().map().nodes.get(&node).cloned() else {
+            return Ok(Err(Denied::Unknown));
+        };
+        let latest = self.council.state().map().sessions.get(&node).map(|it| it.incarnation);
+        let session = latest.map(|incarnation| SessionId { node, incarnation });
+        let live = session.filter(|it| self.council.state().is_live(*it));
+        let of_mount = live.map(|it| self.leases.borrow().silence(it));
+        let of_agent = info.is_storage_member().then(|| self.roster.borrow().silence(node));
+        if of_mount.into_iter().chain(of_agent).any(|it| it < DeclareDead::SILENCE_MIN) {
+            return Ok(Err(Denied::InTouch));
+        }
+        if info.is_storage_member() {
+            self.roster.borrow_mut().presume_dead(node);
+        }
+        if let Some(live) = live {
+            tracing::warn!(%node, "an operator has declared a node dead");
+            self.leases.borrow_mut().condemn(live);
+            self.commit(Command::Expire(vec![live])).await?;
+        }
+        if let Some(session) = session {
+            self.await_settled_expiry(session).await;
+        }
+        Ok(Ok(()))
+    }
+
+    async fn await_settled_expiry(&self, session: SessionId) {
+        self.council.until(|state| state.map().has_expired(session)).await;
+        self.hurry();
+        self.council.until(|state| state.map().has_settled_expiry(session)).await;
     }
 
     fn stop_renewing(&self, session: SessionId) {

@@ -15,7 +15,7 @@ use baton_wire::{
     },
 };
 
-/// How long a refusal waits for recounts. Those of later moves look like those of earlier ones, and may never end.
+/// How long a refusal waits for recounts that have no date, or a later one than its own. Those may never end.
 const RECOUNT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Books {
@@ -46,6 +46,8 @@ struct Reservation {
     is_move: bool,
     /// `None` once that has passed.
     awaits_recounts_until: Option<Time>,
+    /// The first poll after the request. It waits for every move of an earlier date to be counted.
+    date: Poll,
     stage: Stage,
 }
 
@@ -54,7 +56,7 @@ enum Stage {
     /// It can be refused only by the answers to this poll.
     Asked(Poll),
     Held,
-    /// The change is over. Its room is held until the answers to this poll show what it took.
+    /// The change is over. Its room is held until the answers to this poll show what it took, and what it moved in has been counted.
     Ended(Poll),
 }
 
@@ -96,12 +98,15 @@ impl Books {
         let (poll, mut charged) = (self.next_poll(), Vec::new());
         self.reservations.retain(
             |(judge, ticket),
-             Reservation { growths, is_move, awaits_recounts_until: until, stage }| {
+             Reservation { growths, is_move, awaits_recounts_until: until, date, stage }| {
                 let is_over = *judge == shard && under_way.has_ended(*ticket);
                 match *stage {
                     Stage::Asked(_) => {
                         // The recount may have been handed to a shard that has answered already.
-                        if until.is_some() && may_make_room(&self.sum, &shifts, growths, *is_move) {
+                        let helps = |shift| makes_room(&self.sum, shift, growths, *is_move);
+                        if until.is_some() && may_make_room(&self.sum, &shifts, growths, *is_move)
+                            || shifts.dates.iter().any(|(shift, it)| *it < *date && helps(*shift))
+                        {
                             *stage = Stage::Asked(poll);
                         }
                         !is_over
@@ -113,7 +118,13 @@ impl Books {
                     }
                     Stage::Held => true,
                     Stage::Ended(poll) => growths.iter().any(|it| {
+                        let enters = |&(from, to): &_| {
+                            let entered = self.sum.entered(it.from, it.to);
+                            self.sum.entered(from, to).iter().any(|it| entered.contains(it))
+                        };
+                        let mut recounts = self.reports.values().flat_map(|it| &it.shifts.dates);
                         self.reports.get(&it.shard).is_some_and(|report| report.answered < poll)
+                            || *is_move && recounts.any(|(shift, at)| *at < poll && enters(shift))
                     }),
                 }
             },
@@ -141,11 +152,13 @@ impl Books {
         if map.quotas.is_empty() {
             return Some(Vec::new());
         }
+        let date = self.next_poll();
         let asked = Reservation {
             growths: growths.to_vec(),
             awaits_recounts_until: Some(now + RECOUNT_PATIENCE),
             is_move,
-            stage: Stage::Asked(self.next_poll()),
+            date,
+            stage: Stage::Asked(date),
         };
         let reservation = self.reservations.entry(key).or_insert(asked);
         reservation.awaits_recounts_until.take_if(|until| *until < now);
@@ -258,12 +271,20 @@ impl Books {
     }
 }
 
-/// Whether these recounts take anything out of the growths' quotas, or may bring in what is being moved.
 fn may_make_room(sum: &Accounts, shifts: &Shifts, growths: &[Growth], is_move: bool) -> bool {
+    shifts.has_unknown || shifts.between.iter().any(|it| makes_room(sum, *it, growths, is_move))
+}
+
+/// Whether this recount takes anything out of the growths' quotas, or may bring in what is being moved.
+fn makes_room(
+    sum: &Accounts,
+    (from, to): (ProjectId, ProjectId),
+    growths: &[Growth],
+    is_move: bool,
+) -> bool {
     let enters = |from, to| {
         let entered = sum.entered(from, to);
         growths.iter().flat_map(|it| sum.entered(it.from, it.to)).any(|it| entered.contains(&it))
     };
-    shifts.has_unknown
-        || shifts.between.iter().any(|&(from, to)| enters(to, from) || is_move && enters(from, to))
+    enters(to, from) || is_move && enters(from, to)
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use baton_consensus::Members;
 use baton_wire::{
-    Address, Life, Role,
+    Address, Level, Life, Role,
     council::Nudge,
     map::Standing,
     timing::{HOLD, LEASE},
@@ -26,8 +26,6 @@ const TICK: Duration = Duration::from_millis(100);
 /// A tick that took longer than this was a stall, in which we may have missed what was sent.
 const TICK_MAX: Duration = Duration::from_millis(200);
 const SETTLE_POLL: Duration = Duration::from_millis(5);
-/// The least time between rounds of nudges, for each node. Each round makes everyone call.
-const NUDGE_GAP_PER_NODE: Duration = Duration::from_micros(400);
 const CALL_SILENT_EVERY: Duration = Duration::from_secs(3);
 const PLAN_EVERY: Duration = Duration::from_secs(1);
 const LOG_STAMPS_EVERY: Duration = Duration::from_secs(2);
@@ -75,11 +73,13 @@ impl Leader {
             self.nudge().boxed_local(),
             self.call_the_silent().boxed_local(),
             self.mark_nodes().boxed_local(),
+            self.mark_slow_nodes().boxed_local(),
             self.log_stamps().boxed_local(),
             self.steer_council().boxed_local(),
             self.follow_plan().boxed_local(),
             self.follow_schedule().boxed_local(),
             self.forget_the_departed().boxed_local(),
+            self.migrate().boxed_local(),
         ])
         .await;
     }
@@ -128,7 +128,7 @@ impl Leader {
             self.host().sleep(TICK).await;
             let condemned = self.leases.borrow().condemned(self.council.state().map());
             if !condemned.is_empty() {
-                let _ = self.commit(Command::Expire(condemned)).await;
+                let _ = self.commit_quietly(Command::Expire(condemned)).await;
             }
         }
     }
@@ -136,9 +136,10 @@ impl Leader {
     async fn track_settling(&self) {
         loop {
             self.settling.until(|| self.awaited.get() > self.settled.get()).await;
-            let now = self.host().now();
-            let settled = self.leases.borrow().settled_through(self.council.state().map(), now);
-            let nearly = self.leases.borrow().settled_but_for_one(self.council.state().map(), now);
+            let holdouts = self.leases.borrow().holdouts(self.host().now());
+            let version = self.council.state().map().version;
+            let settled = holdouts.settled_through(self.council.state().map());
+            let nearly = holdouts.settled_but_for_one(self.council.state().map());
             if self.nearly_settled.replace(nearly) != nearly {
                 self.settling.notify();
             }
@@ -147,6 +148,12 @@ impl Leader {
                 self.settling.notify();
             }
             self.host().sleep(SETTLE_POLL).await;
+            while self.awaited.get() > self.settled.get()
+                && self.council.state().map().version == version
+                && self.leases.borrow().are_unmoved(&holdouts, self.host().now())
+            {
+                self.host().sleep(SETTLE_POLL).await;
+            }
         }
     }
 
@@ -158,33 +165,10 @@ impl Leader {
                 (state.map().expiry, state.map().version)
             };
             self.settle(version).await;
-            if self.commit(Command::SettleExpiry(number)).await.is_err() {
+            if self.commit_quietly(Command::SettleExpiry(number)).await.is_err() {
                 self.host().sleep(TICK).await;
             }
         }
-    }
-
-    /// The first round also tells everyone who leads.
-    async fn nudge(&self) {
-        let mut nudged = 0;
-        loop {
-            self.council.until(|state| state.map().version > nudged).await;
-            nudged = self.nudge_everyone();
-            self.host().sleep(self.per_node(NUDGE_GAP_PER_NODE)).await;
-        }
-    }
-
-    fn nudge_everyone(&self) -> u64 {
-        let state = self.council.state();
-        let (map, version) = (state.map(), state.map().version);
-        let mounts =
-            live_sessions(map).map(|session| Address { node: session.node, role: Role::Mount });
-        let agents = map.nodes.iter().filter(|(_, info)| info.stores && !info.silent);
-        let agents = agents.filter(|(_, info)| info.standing != Standing::Removed);
-        for to in mounts.chain(agents.map(|(&node, _)| Address { node, role: Role::Council })) {
-            self.rpc.cast(to, &Nudge { version });
-        }
-        version
     }
 
     /// A node that was away while the seats changed may know nobody who can point to us. Nor may a
@@ -221,6 +205,24 @@ impl Leader {
         }
     }
 
+    async fn mark_slow_nodes(&self) {
+        loop {
+            self.host().sleep(TICK).await;
+            if self.host().level().get() < Level(9) {
+                continue;
+            }
+            let now = self.host().now();
+            let marks = self.laggards.borrow_mut().review(self.council.state().map(), now);
+            for (node, is_slow) in marks {
+                match is_slow {
+                    true => tracing::warn!(%node, "setting a slow node aside"),
+                    false => tracing::info!(%node, "a node is no longer slow"),
+                }
+                let _ = self.commit(Command::MarkSlow(node, is_slow)).await;
+            }
+        }
+    }
+
     /// These commits also show whether the council can commit at all, and whether another should lead.
     /// Slow disks are no reason: a commit waits for the quickest majority, whoever leads.
     async fn log_stamps(&self) {
@@ -231,7 +233,7 @@ impl Leader {
             let stamps = self.roster.borrow().stamps().filter(is_news).collect();
             let proposed = self.host().now();
             self.committing_since.set(Some(proposed));
-            let _ = self.commit(Command::Stamps(stamps)).await;
+            let _ = self.commit_quietly(Command::Stamps(stamps)).await;
             self.committing_since.set(None);
             let now = self.host().now();
             let is_slow = now - proposed > HOLD
@@ -265,11 +267,11 @@ impl Leader {
         let state = self.council.state();
         let nodes = &state.map().nodes;
         let me = self.host().node();
-        if nodes.get(&me).is_some_and(|info| info.standing != Standing::Active)
+        if nodes.get(&me).is_some_and(|info| info.standing != Standing::Active || info.is_slow)
             || self.roster.borrow().is_sick(me)
         {
             let mut voters = state.working_voters(GroupId::Council).filter(|node| *node != me);
-            let successor = voters.find(|node| nodes.get(node).is_some_and(|it| it.is_serving()));
+            let successor = voters.find(|node| nodes.get(node).is_some_and(|it| it.may_lead()));
             successor.into_iter().for_each(|node| self.group.transfer(Some(node)));
         }
     }

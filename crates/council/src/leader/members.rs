@@ -49,6 +49,7 @@ impl Leader {
                 return Ok(Err(Unwelcome::Needed));
             }
             self.roster.borrow_mut().forget(node);
+            self.registrations.update(|count| count + 1);
             self.commit(Command::Register(node, register.clone())).await?;
         }
         self.council.state().answer_register(node, &register).ok_or(NotLeader)

@@ -3,12 +3,14 @@
 //! Its handlers may be dropped at any await, since a caller is told after `timing::HOLD` to ask
 //! again. So each first looks whether an earlier copy of the request has done the work.
 
+mod acls;
 mod admin;
 mod books;
 mod crash_loops;
 mod duties;
 mod levels;
 mod members;
+mod nudges;
 mod policy;
 mod quotas;
 mod recovery;
@@ -26,7 +28,7 @@ use std::{
 use baton_consensus::{Group, NotLeader};
 use baton_host::{Host, Signal, Time};
 use baton_rpc::Rpc;
-use baton_wire::{Life, NodeId, admin::Denied, council::Usage, transient};
+use baton_wire::{Level, Life, NodeId, admin::Denied, council::Usage, transient};
 use crash_loops::CrashLoops;
 use futures::{
     FutureExt,
@@ -36,6 +38,7 @@ use sessions::Revocations;
 use status::Progress;
 
 use crate::{
+    laggards::Laggards,
     leases::{Commits, Leases, Overdue},
     roster::{Absences, Roster},
     state::{Command, Council, State, Step},
@@ -44,6 +47,8 @@ use crate::{
 /// How long, for each node in the cluster, requests gather before they share a read-index. It
 /// keeps the followers' work the same at any size.
 const GATHER_PER_NODE: Duration = Duration::from_micros(20);
+/// A shard that lacks a new session or an expiry holds requests up for one read-index.
+const GATHER_MAX: Duration = Duration::from_millis(10);
 
 pub type Answer<T> = Result<T, NotLeader>;
 
@@ -58,12 +63,17 @@ pub struct Leader {
     roster: RefCell<Roster>,
     revocations: RefCell<Revocations>,
     crash_loops: RefCell<CrashLoops>,
+    laggards: RefCell<Laggards>,
+    /// How many have been proposed in this term.
+    registrations: Cell<u64>,
     usage: Cell<Usage>,
     spare: Cell<u64>,
     progress: RefCell<Progress>,
     pinned: snapshots::Pinned,
     books: RefCell<books::Books>,
     policy: policy::Latest,
+    haste: nudges::Haste,
+    acl_survey: acls::Survey,
     /// The read-index that requests are gathering for, until it is taken.
     gathering: Rc<Cell<Option<ReadIndex>>>,
     /// Notices up to this version have settled for every session.
@@ -105,12 +115,16 @@ impl Leader {
             roster,
             revocations,
             crash_loops: RefCell::default(),
+            laggards: RefCell::default(),
+            registrations: Cell::new(0),
             usage,
             spare: Cell::new(0),
             progress,
             pinned: Default::default(),
             books: RefCell::new(books::Books::new(life, term)),
             policy: Default::default(),
+            haste: Default::default(),
+            acl_survey: Default::default(),
             gathering,
             settled,
             nearly_settled: Cell::new(None),
@@ -143,9 +157,18 @@ impl Leader {
     }
 
     async fn log(&self, command: Command) -> Answer<Result<(), Denied>> {
+        self.log_quietly(command).await.inspect(|_| self.hurry())
+    }
+
+    /// If it changes nothing but transient mounts, it brings no [nudges].
+    async fn log_quietly(&self, command: Command) -> Answer<Result<(), Denied>> {
         // An entry of an earlier level would write the counters without the turnover.
         if self.council.state().map().turnover > 0 {
             self.host().level().learn(transient::LEVEL);
+        }
+        // Or a node without its marks.
+        if self.council.state().map().nodes.values().any(|it| it.is_slow || it.parked.is_some()) {
+            self.host().level().learn(Level(9));
         }
         self.group.propose(self.term, &command).await
     }
@@ -155,10 +178,14 @@ impl Leader {
         self.log(command).await.map(drop)
     }
 
+    async fn commit_quietly(&self, command: Command) -> Answer<()> {
+        self.log_quietly(command).await.map(drop)
+    }
+
     /// Finishes once the state is known to include all that was committed before this call.
     async fn confirm(&self) -> Answer<()> {
         let batch = self.gathering.take().unwrap_or_else(|| {
-            let pause = self.host().sleep(self.per_node(GATHER_PER_NODE));
+            let pause = self.host().sleep(self.per_node(GATHER_PER_NODE).min(GATHER_MAX));
             let (gathering, group, term) =
                 (Rc::downgrade(&self.gathering), self.group.clone(), self.term);
             let batch = async move {

@@ -5,10 +5,10 @@ use std::{rc::Rc, time::Duration};
 use baton_consensus::NotLeader;
 use baton_host::{Map, Set, Time};
 use baton_wire::{
-    Level, NodeId, SessionId,
+    Address, Level, NodeId, Role, SessionId,
     council::{
         Announce, AwaitRevoke, BeginRevoke, DeclareEndpoint, FindStraggler, IsOutOfTouch, Join,
-        Joined, Leave, Renew, RenewWithWindow, Renewal, Revoke, Straggler,
+        Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, ReportCrash, Revoke, Straggler,
     },
     map::{ClusterMap, Standing},
     room,
@@ -72,7 +72,12 @@ impl Leader {
         let join = join.into();
         if self.council.state().answer_join(node, &join).is_none() {
             self.sit_out_crash_loop(node, &join).await?;
-            self.commit(Command::Join(node, join.clone())).await?;
+            let replaces =
+                self.council.state().is_live(SessionId { node, incarnation: join.after });
+            self.commit_quietly(Command::Join(node, join.clone())).await?;
+            if replaces {
+                self.hurry();
+            }
         }
         let state = self.council.state();
         // A notice for an earlier session must not be reused for this one.
@@ -121,6 +126,7 @@ impl Leader {
             return Err(NotLeader);
         }
         self.leases.borrow_mut().hear(session, renew.acknowledged);
+        self.laggards.borrow_mut().hear(node, renew.lag, arrived);
         self.confirm().await?;
         let exists = |state: &State| state.is_live(session) || state.map().has_expired(session);
         if !exists(&self.council.state()) {
@@ -143,12 +149,15 @@ impl Leader {
     }
 
     pub async fn leave(self: Rc<Self>, node: NodeId, leave: Leave) -> Answer<()> {
-        let Leave { session, is_purged } = leave;
+        let Leave { session, is_purged, holds_nothing } = leave;
         if session.node != node {
             tracing::warn!(%node, %session, "refused to end another node's session");
             return Err(NotLeader);
         }
-        self.confirm().await?;
+        // A commit shows just as well that we lead.
+        if !self.council.state().is_live(session) {
+            self.confirm().await?;
+        }
         if !self.council.state().is_live(session) {
             return Ok(());
         }
@@ -159,12 +168,35 @@ impl Leader {
         let is_transient =
             self.council.state().map().nodes.get(&node).is_some_and(|info| info.is_transient);
         let level = self.council.state().map().level;
-        self.commit(match is_transient {
+        self.commit_quietly(match is_transient {
             true => Command::SetStanding(node, Standing::Removed),
             false if level >= Level(8) => Command::Leave(session),
             false => Command::Expire(vec![session]),
         })
-        .await
+        .await?;
+        if !holds_nothing {
+            self.hurry();
+        }
+        Ok(())
+    }
+
+    /// The session may have expired already, with a window still open.
+    pub async fn report_crash(self: Rc<Self>, node: NodeId, report: ReportCrash) -> Answer<()> {
+        let session = report.session;
+        if session.node != node {
+            tracing::warn!(%node, %session, "refused to end another node's session");
+            return Err(NotLeader);
+        }
+        self.confirm().await?;
+        let is_live = self.council.state().is_live(session);
+        if is_live {
+            tracing::warn!(%session, "expiring a session whose daemon has crashed");
+            self.leases.borrow_mut().condemn(session);
+        }
+        if is_live || self.council.state().map().has_expired(session) {
+            self.leases.borrow_mut().hear(session, u64::MAX);
+        }
+        if is_live { self.commit(Command::Expire(vec![session])).await } else { Ok(()) }
     }
 
     pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<Option<u64>> {
@@ -278,7 +310,11 @@ impl Leader {
     async fn log_revocation(self: Rc<Self>, session: SessionId) {
         tracing::info!(%session, "revoking the read tokens of a session that missed a recall");
         // If this fails, the askers are told to ask again.
-        let _ = self.commit(Command::Revoke(session)).await;
+        let _ = self.commit_quietly(Command::Revoke(session)).await;
+        if session.node.is_transient() {
+            let nudge = Nudge { version: self.council.state().map().version };
+            self.rpc.cast(Address { node: session.node, role: Role::Mount }, &nudge);
+        }
         self.revocations.borrow_mut().proposed.remove(&session);
     }
 }

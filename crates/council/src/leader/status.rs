@@ -147,6 +147,7 @@ pub fn status(
         rebuild_cap: map.rebuild_cap,
         nodes: node_statuses(state, roster, &short_trios),
         snapshots,
+        acls: baton_wire::acl::Summary { acls: map.acls, marked: map.marked().collect() },
     }
 }
 

@@ -20,11 +20,18 @@ impl Leader {
         _: NodeId,
         Admit { endpoint, limits, nonce }: Admit,
     ) -> Answer<Result<NodeId, NotAdmitted>> {
-        self.confirm().await?;
+        // A commit shows just as well that we lead.
+        if self.council.state().answer_admit(nonce).is_some() {
+            self.confirm().await?;
+        }
         if self.council.state().answer_admit(nonce).is_none() {
             // The entry is written at the host's level, which may be a moment behind the map's.
             self.host().level().learn(self.council.state().map().level);
-            self.commit(Command::Admit { endpoint, limits, nonce }).await?;
+            self.commit_quietly(Command::Admit { endpoint, limits, nonce }).await?;
+            // A store enforces them only once its map has them.
+            if limits != Default::default() {
+                self.hurry();
+            }
         }
         self.council.state().answer_admit(nonce).ok_or(NotLeader)
     }
@@ -40,7 +47,9 @@ impl Leader {
             {
                 let state = self.council.state();
                 let (map, earlier) = (state.map(), std::mem::take(&mut absent_since));
-                for node in map.transient_nodes().filter(|node| state.may_forget(*node)) {
+                // One that a recovery has shut out can have no session, however long the operator takes.
+                let is_absent = |node: &NodeId| state.may_forget(*node) && !map.is_held(*node);
+                for node in map.transient_nodes().filter(is_absent) {
                     let key = (node, map.sessions.get(&node).map(|info| info.incarnation));
                     let since = earlier.get(&key).copied().unwrap_or(now);
                     absent_since.insert(key, since);
@@ -53,7 +62,7 @@ impl Leader {
                 self.crash_loops.borrow_mut().forget(|node| map.has_forgotten(node));
             }
             if !due.is_empty() {
-                let _ = self.commit(Command::Forget(due)).await;
+                let _ = self.commit_quietly(Command::Forget(due)).await;
             }
         }
     }

@@ -44,14 +44,14 @@ fn a_notice_settles_by_acknowledgement_or_when_the_last_older_window_closes() {
     assert!(leases.renew(B, at(900), &map));
     leases.hear(A, notice);
     assert!(leases.has_settled_for(A, notice, at(1000)));
-    assert_eq!(leases.settled_through(&map, at(2599)), notice - 1);
-    assert_eq!(leases.settled_through(&map, at(2600)), notice);
+    assert_eq!(leases.holdouts(at(2599)).settled_through(&map), notice - 1);
+    assert_eq!(leases.holdouts(at(2600)).settled_through(&map), notice);
 }
 
 #[test]
 fn a_notice_waits_for_a_node_in_maintenance_only_if_it_has_asked_for_a_window() {
     let (mut map, mut leases) = scene();
-    let info = NodeInfo { standing: Standing::Maintenance, ..Default::default() };
+    let info = NodeInfo { standing: baton_wire::map::Standing::Maintenance, ..Default::default() };
     map.apply(MapChange::Node(A.node, info));
     assert!(leases.renew(A, at(100), &map));
     assert!(leases.has_settled_for(A, map.version + 1, at(100)));
@@ -80,8 +80,8 @@ fn a_successor_cannot_acknowledge_for_the_session_that_it_replaced() {
         leases.hear(successor, map.version);
         leases.hear(B, map.version);
         leases.tick(&map, at(2199), Duration::ZERO);
-        assert!(leases.settled_through(&map, at(2199)) < map.version);
-        assert_eq!(leases.settled_through(&map, at(2200)), map.version);
+        assert!(leases.holdouts(at(2199)).settled_through(&map) < map.version);
+        assert_eq!(leases.holdouts(at(2200)).settled_through(&map), map.version);
     }
 }
 
@@ -91,7 +91,7 @@ fn an_expired_session_is_answered_but_gets_no_window() {
     replace_a(&mut map);
     assert!(leases.renew(A, at(100), &map));
     let notice = post_notice(&mut map);
-    assert_eq!(leases.settled_through(&map, at(100)), notice);
+    assert_eq!(leases.holdouts(at(100)).settled_through(&map), notice);
 }
 
 #[test]

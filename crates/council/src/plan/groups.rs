@@ -40,7 +40,7 @@ impl Layout<'_> {
         }
     }
 
-    /// Replaces the replicas on dead and draining nodes. With no node to spare, it waits.
+    /// Replaces the replicas on dead, draining and parked nodes. With no node to spare, it waits.
     pub(super) fn repair_groups(&mut self) {
         let state = self.state;
         for (group, seats) in state.groups() {
@@ -48,7 +48,7 @@ impl Layout<'_> {
             for place in 0..wanted.len() {
                 let from = wanted[place];
                 let site = &self.sites[from];
-                if (site.is_dead() || site.is_draining())
+                if (site.is_dead() || site.is_draining() || site.is_parked())
                     && state.working_voters(group).count() >= QUORUM.min(seats.founders.len())
                     && let Some(to) = self.pick_voter(seats, &without(&wanted, from))
                 {
@@ -167,7 +167,7 @@ impl Layout<'_> {
         let wanted = self.state.seats(group).into_iter().flat_map(|seats| &seats.wanted);
         let voters = wanted.filter(|replica| self.state.voters(group).contains(replica));
         let mut fit = self.locate(voters.map(|replica| replica.node));
-        fit.retain(|&at| self.sites[at].is_serving());
+        fit.retain(|&at| self.sites[at].is_serving() && self.sites[at].info.may_lead());
         fit
     }
 

@@ -18,6 +18,8 @@ use crate::{
 const DONORS_MAX: usize = 64;
 /// To keep voters in racks of their own, a node may get this many times the mean number of replicas.
 const OVERLOAD_MAX: usize = 2;
+/// A small trio counts for this part of the mean, or one node would be given all of those.
+const MEAN_OVER_LEAST_COST: u64 = 2;
 
 pub struct Layout<'a> {
     pub state: &'a State,
@@ -29,6 +31,7 @@ pub struct Layout<'a> {
     /// How many of a group's voters a rack may have before it counts as crowded.
     pub voters_per_rack: usize,
     trio_bytes: BTreeMap<TrioId, u64>,
+    least_cost: u64,
     /// The map no longer describes these, so later parts of the round leave them alone.
     pub moved_groups: Set<GroupId>,
     pub moved_trios: Set<TrioId>,
@@ -59,8 +62,12 @@ pub struct Site<'a> {
     /// The other members of its trios, with repeats.
     pub partners: Vec<At>,
     pub bytes: u64,
+    /// It has told this leader how much each of its trios holds.
+    pub has_reported: bool,
     /// How many of its trios it is still copying.
     pub incoming: usize,
+    /// What those amount to, by [`Layout::cost_of`].
+    pub incoming_cost: u64,
     /// It may have chunks that were written off, and has yet to hand them over.
     pub has_strays: bool,
 }
@@ -82,6 +89,10 @@ impl Site<'_> {
 
     pub fn is_draining(&self) -> bool {
         self.info.standing == Standing::Draining
+    }
+
+    pub fn is_parked(&self) -> bool {
+        self.info.parking().is_some()
     }
 
     /// Silent for this long, and not expected back.
@@ -113,7 +124,9 @@ impl<'a> Layout<'a> {
         let (steps, moved_groups, moved_trios) = Default::default();
         let trio_count = map.trios.len();
         let closed_trios = map.trios.values().filter(|trio| !trio.leaving.is_empty()).count();
+        let total = trio_bytes.values().copied().fold(0, u64::saturating_add);
         let mut layout = Self {
+            least_cost: (total / trio_count.max(1) as u64 / MEAN_OVER_LEAST_COST).max(1),
             state,
             voters_per_rack: voters_per_rack(&sites),
             sites,
@@ -137,7 +150,7 @@ impl<'a> Layout<'a> {
             layout.count_trio(trio, &layout.members_of(trio));
             for at in layout.locate(info.members.iter().filter(|it| !it.complete).map(|it| it.node))
             {
-                layout.sites[at].incoming += 1;
+                layout.count_incoming(trio, at);
             }
         }
         layout
@@ -151,6 +164,18 @@ impl<'a> Layout<'a> {
             site.partners.extend(members.iter().filter(|&&other| other != at));
             site.bytes = site.bytes.saturating_add(bytes);
         }
+    }
+
+    pub fn count_incoming(&mut self, trio: TrioId, at: At) {
+        let cost = self.cost_of(trio);
+        let site = &mut self.sites[at];
+        site.incoming += 1;
+        site.incoming_cost = site.incoming_cost.saturating_add(cost);
+    }
+
+    /// What copying the trio counts for, in bytes.
+    pub fn cost_of(&self, trio: TrioId) -> u64 {
+        self.bytes_of(trio).max(self.least_cost)
     }
 
     pub fn at(&self, node: NodeId) -> Option<At> {
@@ -293,7 +318,9 @@ fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
         trios: Vec::new(),
         partners: Vec::new(),
         bytes: 0,
+        has_reported: roster.trios(node).is_some(),
         incoming: 0,
+        incoming_cost: 0,
         has_strays: state
             .written_off
             .iter()

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// A node that is back within this time costs no copying.
-const REPLACE_AFTER: Duration = Duration::from_secs(60);
+pub const REPLACE_AFTER: Duration = Duration::from_secs(60);
 
 /// What one leader remembers from round to round. Losing it only delays some balancing.
 #[derive(Default)]
@@ -41,6 +41,7 @@ impl Planner {
     /// shard until the window of any mount that has just died runs out.
     pub fn plan(&mut self, state: &State, roster: &Roster, calm: bool) -> Vec<Step> {
         let mut layout = Layout::survey(state, roster);
+        self.evening.look_for_growth(&layout);
         layout.repair_trios();
         layout.repair_groups();
         layout.replace_unfit_leaders();
@@ -59,6 +60,7 @@ impl Planner {
                 self.evening.even_out_trios(&mut layout);
             }
         }
+        self.evening.record_growth(&mut layout);
         layout.steps
     }
 }

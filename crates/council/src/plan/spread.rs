@@ -3,12 +3,13 @@
 //! Two things are evened out, both in proportion to capacity: the bytes that a node holds, and the
 //! number of its trios, which decides its share of the bytes to come.
 
-use baton_wire::TrioId;
+use baton_wire::{Level, TrioId};
 
 use super::{
     layout::{At, Layout, Site, without},
     trios::PER_RACK,
 };
+use crate::state::Step;
 
 /// Data is moved once some node is this far from the mean, and until all are within `CLOSE_ENOUGH`.
 const TOO_FAR: f64 = 0.08;
@@ -35,26 +36,45 @@ pub struct Evening {
     trivial_rounds: u32,
     /// How many nodes were serving, or had left their data behind for a while.
     members: Option<usize>,
+    /// Nodes have arrived, and the data has not been even since.
+    has_grown: bool,
+    rounds_since_growth: u32,
 }
 
 impl Evening {
+    /// Call it in every round, before any node is given a trio.
+    pub fn look_for_growth(&mut self, layout: &Layout) {
+        let count = |test: fn(&Site) -> bool| layout.sites.iter().filter(|it| test(it)).count();
+        let members = count(|site| site.is_serving() || !site.trios.is_empty());
+        let before = self.members.replace(members).unwrap_or_else(|| {
+            // A new leader takes moves in progress, too, as a sign that its predecessor was at it.
+            self.has_grown = layout.state.has_grown || layout.closed_trios > 0;
+            count(|site| !site.trios.is_empty())
+        });
+        if before < members {
+            (self.has_grown, self.rounds_since_growth, self.trivial_rounds) = (true, 0, 0);
+        }
+    }
+
+    /// Growth is a busy time, in which the council may well change its leader.
+    pub fn record_growth(&self, layout: &mut Layout) {
+        if layout.state.map().level >= Level(9) && layout.state.has_grown != self.has_grown {
+            layout.steps.push(Step::Growth(self.has_grown));
+        }
+    }
+
     pub fn even_out_trios(&mut self, layout: &mut Layout) {
-        let members =
-            layout.sites.iter().filter(|it| it.is_serving() || !it.trios.is_empty()).count();
         let mean = layout.mean_fill();
         let is_off = |at: At| (layout.sites[at].fill() - mean).abs() > mean * TOO_FAR;
         let is_skewed = mean >= FILL_MIN && layout.serving().any(is_off);
-        // A new leader takes moves in progress as a sign that its predecessor was at it.
-        let has_grown =
-            self.members.replace(members).map_or(layout.closed_trios > 0, |was| was < members);
         let is_far = |site: &Site| {
             (site.fill() - mean).abs() * site.weight >= site.info.capacity as f64 * SKEW_OF_DISK_MIN
         };
         let matters = layout.serving().any(|at| is_off(at) && is_far(&layout.sites[at]));
         self.skewed_rounds = if is_skewed && matters { self.skewed_rounds + 1 } else { 0 };
-        self.trivial_rounds =
-            if matters || has_grown { 0 } else { self.trivial_rounds.saturating_add(1) };
-        if is_skewed && (has_grown || self.skewed_rounds >= SKEW_ROUNDS) {
+        self.trivial_rounds = if matters { 0 } else { self.trivial_rounds.saturating_add(1) };
+        self.rounds_since_growth = self.rounds_since_growth.saturating_add(1);
+        if is_skewed && (self.has_grown || self.skewed_rounds >= SKEW_ROUNDS) {
             (self.is_under_way, self.skewed_rounds) = (true, 0);
         }
         if self.is_under_way {
@@ -66,7 +86,11 @@ impl Evening {
                 layout.even_out(|site| site.fill(), |layout, from, to| layout.swap(from, to, mean));
             }
             self.is_under_way = layout.closed_trios > 0 && self.trivial_rounds < GROWTH_ROUNDS;
-        } else {
+        }
+        if !self.is_under_way {
+            // A round may find no move only because the nodes that lack data cannot take it just now.
+            let is_even = !is_skewed && layout.serving().all(|at| layout.sites[at].has_reported);
+            self.has_grown &= !is_even && self.rounds_since_growth < GROWTH_ROUNDS;
             layout.even_out(
                 |site| site.trio_load(),
                 |layout, from, to| layout.shift_trio(from, to, mean),

@@ -7,12 +7,13 @@ use baton_wire::{
     Level, TrioId,
     admin::Denied,
     council::{Announce, ReportComplete},
-    map::{ClusterMap, Standing},
+    map::{ClusterMap, Parking, Standing},
 };
 
 use super::*;
 use crate::{
     messages::{Register, Report, Stamp},
+    park,
     state::{GroupId, Seated, holders},
 };
 
@@ -27,6 +28,7 @@ struct Model {
     up: BTreeMap<NodeId, u64>,
     sizes: BTreeMap<TrioId, u64>,
     stores_stall: bool,
+    is_restless: bool,
     steps: Vec<Step>,
 }
 
@@ -83,7 +85,7 @@ impl Model {
             self.report();
             self.steer_groups();
             self.copy_trios();
-            let steps = self.planner.plan(&self.council.state(), &self.roster, true);
+            let steps = self.planner.plan(&self.council.state(), &self.roster, !self.is_restless);
             self.steps.extend(steps.clone());
             self.log(Command::Plan(steps)).unwrap();
         }
@@ -305,6 +307,28 @@ fn a_dead_node_is_rebuilt_by_the_whole_cluster() {
 }
 
 #[test]
+fn the_targets_of_a_rebuild_get_equal_shares_of_its_bytes() {
+    for (nodes, dead) in [8, 12].into_iter().flat_map(|it| (0..it).map(move |dead| (it, dead))) {
+        let mut model = Model::found(nodes, 0);
+        let size = |trio: &TrioId| (500 + u64::from(trio.0).pow(2) * 37 % 1000) << 20;
+        model.sizes = model.map().trios.keys().map(|trio| (*trio, size(trio))).collect();
+        model.run(1);
+        model.up.remove(&NodeId(dead));
+        model.stores_stall = true;
+        model.run(62);
+        let mut shares = BTreeMap::<NodeId, u64>::new();
+        for step in &model.steps {
+            if let Step::MoveCopy { trio, to, .. } = step {
+                *shares.entry(*to).or_default() += model.sizes[trio];
+            }
+        }
+        let mean = shares.values().sum::<u64>() as f64 / f64::from(nodes - 1);
+        let excess = *shares.values().max().unwrap() as f64 / mean;
+        assert!(excess < 1.25, "node {dead} of {nodes}: {excess}");
+    }
+}
+
+#[test]
 fn a_last_copy_is_repaired_at_once_and_five_nodes_keep_their_seats() {
     let mut model = Model::found(5, 0);
     let dead = BTreeSet::from([NodeId(0), NodeId(1)]);
@@ -381,6 +405,25 @@ fn five_nodes_grow_to_forty_and_even_out() {
     }
 }
 
+/// The disks are so empty that only growth is a reason to move data.
+#[test]
+fn growth_is_evened_out_whenever_the_councils_leader_changes() {
+    for (restless_rounds, calm_rounds) in [(0, 0), (3, 0), (3, 1), (3, 3), (0, 5)] {
+        let mut model = Model::found(5, 5);
+        let size = |trio: &TrioId| (6000 + u64::from(trio.0).pow(2) * 37 % 4000) << 10;
+        model.sizes = model.map().trios.keys().map(|trio| (*trio, size(trio))).collect();
+        (5..40).for_each(|node| model.register(node, rack(node, 5), TERABYTE));
+        for (is_restless, rounds) in [(true, restless_rounds), (false, calm_rounds)] {
+            model.is_restless = is_restless;
+            model.run(rounds);
+        }
+        model.planner = Planner::default();
+        model.settle();
+        assert!(model.skew() < 0.1, "{restless_rounds}, {calm_rounds}: {}", model.skew());
+        assert!(!model.council.state().has_grown);
+    }
+}
+
 #[test]
 fn disks_of_different_sizes_fill_evenly() {
     let mut model = Model::found(12, 0);
@@ -409,6 +452,95 @@ fn a_drained_node_can_be_removed_and_one_in_maintenance_keeps_its_data() {
     model.run(200);
     assert_eq!(held(&model), before);
     assert_eq!(model.log(Command::SetStanding(NodeId(0), Standing::Removed)), Ok(()));
+}
+
+impl Model {
+    fn pick_to_park(&self, count: usize) -> BTreeSet<NodeId> {
+        park::pick(&self.map(), &Vec::from_iter(self.up.keys().copied()), count)
+    }
+
+    /// Parks the nodes, and stops them once they are ready.
+    fn park(&mut self, nodes: &BTreeSet<NodeId>, survives: u8) {
+        let command = Command::Park(nodes.iter().copied().collect(), Parking { survives });
+        self.log(command).unwrap();
+        let is_ready = (0..60).any(|_| {
+            self.run(1);
+            park::work_left(&self.map(), nodes) == 0
+        });
+        assert!(is_ready);
+        self.up.retain(|node, _| !nodes.contains(node));
+    }
+
+    fn copies_moved(&self) -> usize {
+        self.steps.iter().filter(|step| matches!(step, Step::MoveCopy { .. })).count()
+    }
+}
+
+#[test]
+fn nodes_are_picked_for_parking_that_share_no_trio_where_there_are_such() {
+    for (nodes, racks, count) in [(16, 4, 4), (40, 5, 8), (400, 10, 40), (400, 0, 20)] {
+        let model = Model::found(nodes, racks);
+        let picked = model.pick_to_park(count);
+        assert_eq!(picked.len(), count);
+        assert_eq!(park::trios_by_copies(&model.map(), &picked)[..2], [0, 0], "{nodes} in {racks}");
+    }
+}
+
+#[test]
+fn parked_nodes_give_up_their_seats_and_only_the_copies_that_were_asked_for() {
+    for (count, survives) in [(4, 0), (4, 1), (4, 2), (11, 0), (11, 1)] {
+        let mut model = Model::found(16, 0);
+        model.write_data();
+        let nodes = model.pick_to_park(count);
+        let foreseen = park::copies_to_move(&model.map(), &nodes, Parking { survives });
+        assert_eq!(foreseen == 0, (count, survives) == (4, 0));
+        model.park(&nodes, survives);
+        let is_theirs =
+            |step: &&Step| matches!(step, Step::MoveCopy { from, .. } if nodes.contains(from));
+        assert_eq!(model.steps.iter().filter(is_theirs).count(), foreseen, "{count}, {survives}");
+        model.run(300);
+        model.settle();
+        assert!(foreseen > 0 || model.copies_moved() == 0);
+        assert!(model.group_sets().iter().all(|set| set.len() == 5 && set.is_disjoint(&nodes)));
+        let short = &park::trios_by_copies(&model.map(), &nodes)[..=survives.into()];
+        assert!(short.iter().all(|trios| *trios == 0), "{count}, {survives}: {short:?}");
+
+        for node in nodes {
+            model.up.insert(node, TERABYTE);
+            model.log(Command::SetStanding(node, Standing::Active)).unwrap();
+        }
+        model.run(300);
+        model.settle();
+        assert!(model.map().nodes.values().all(|info| info.parked.is_none()));
+        assert!(foreseen > 0 || model.copies_moved() == 0);
+        model.assert_groups_even();
+    }
+}
+
+#[test]
+fn a_last_copy_is_repaired_at_once_however_many_are_parked() {
+    let mut model = Model::found(16, 0);
+    model.park(&model.pick_to_park(7), 1);
+    let dead = model.up.pop_first().unwrap().0;
+    model.run(8);
+    assert_eq!(park::trios_by_copies(&model.map(), &BTreeSet::from([dead]))[..2], [0, 0]);
+}
+
+#[test]
+fn all_are_parked_or_none() {
+    let model = Model::found(7, 0);
+    let park = |nodes: &[u32]| {
+        model.log(Command::Park(
+            nodes.iter().copied().map(NodeId).collect(),
+            Parking { survives: 0 },
+        ))
+    };
+    assert_eq!(park(&[0, 1, 2]), Err(Denied::TooFewNodes));
+    assert_eq!(park(&[0, 9]), Err(Denied::Unknown));
+    assert_eq!(park::parked(&model.map()).len(), 0);
+    assert_eq!((park(&[0]), park(&[1]), park(&[2])), (Ok(()), Ok(()), Err(Denied::TooFewNodes)));
+    // Those that are parked count towards the number, and stay.
+    assert_eq!(model.pick_to_park(2), BTreeSet::from([NodeId(0), NodeId(1)]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Makes trios, and replaces their lost members.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use baton_wire::{
     NodeId, TrioId,
@@ -8,11 +8,14 @@ use baton_wire::{
 };
 
 use super::layout::{At, Layout, Site, without};
-use crate::state::{LAST_RESORT_LEVEL, QUORUM, Step, holders};
+use crate::{
+    park,
+    state::{LAST_RESORT_LEVEL, QUORUM, Step, holders},
+};
 
 pub(super) const PER_RACK: usize = 1;
 /// How many trios each node is in, on average, and so how many disks share its rebuild. A large
-/// cluster can afford more, since three deaths seldom share one. See `journal/trios-per-node.md`.
+/// cluster can afford more, since three deaths seldom share one. See `journal/decisions/design/trios-per-node.md`.
 const TRIOS_PER_NODE_MIN: usize = 24;
 const TRIOS_PER_NODE_MAX: usize = 40;
 /// Between those, a node is in one trio for this many nodes.
@@ -46,15 +49,17 @@ impl Layout<'_> {
 
     pub(super) fn repair_trios(&mut self) {
         // When much of the cluster is silent, it is starting or partitioned rather than dead.
-        let silent = self.sites.iter().filter(|site| site.info.silent && !site.is_dead()).count();
-        let is_outage = silent > (VOTERS - QUORUM).max(self.sites.len() / 3);
-        for (&trio, info) in &self.state.map().trios {
-            let in_touch =
-                |node: &NodeId| self.at(*node).is_some_and(|at| !self.sites[at].info.silent);
-            let copies = holders(info).filter(in_touch).count();
-            if copies > 0 {
-                self.repair_trio(trio, info, copies == 1 && !is_outage);
-            }
+        let unparked = self.sites.iter().filter(|site| !site.is_parked());
+        let silent = unparked.clone().filter(|site| site.info.silent && !site.is_dead()).count();
+        let is_outage = silent > (VOTERS - QUORUM).max(unparked.count() / 3);
+        let in_touch = |node: &NodeId| self.at(*node).is_some_and(|at| !self.sites[at].info.silent);
+        let trios = self.state.map().trios.iter();
+        let mut trios =
+            Vec::from_iter(trios.map(|it| (holders(it.1).filter(in_touch).count(), it)));
+        // Last copies get the idlest targets. Then come the largest, so that the small can even out the shares.
+        trios.sort_by_cached_key(|(copies, (trio, _))| (*copies, Reverse(self.cost_of(**trio))));
+        for (copies, (&trio, info)) in trios.into_iter().filter(|(copies, _)| *copies > 0) {
+            self.repair_trio(trio, info, copies == 1 && !is_outage);
         }
     }
 
@@ -67,6 +72,8 @@ impl Layout<'_> {
                 || site.is_missing_for(LAST_COPY_AFTER) && (is_urgent || site.is_draining())
                 || site.info.full && !member.complete;
             let is_retiring = (site.is_draining()
+                || site.is_parked()
+                    && park::has_too_many(members.iter().map(|at| self.sites[*at].info))
                 || !site.info.silent && site.unmendable.contains(&trio))
                 && self.may_close_another();
             if !is_lost && !is_retiring {
@@ -116,7 +123,7 @@ impl Layout<'_> {
         true
     }
 
-    /// A rebuild lasts as long as its busiest target's share, so a node that is copying comes last.
+    /// A rebuild lasts as long as its busiest target's share, so the node with least to copy comes first.
     /// Then the node in the fewest trios for its size, and then the one that shares least with the
     /// others: the more partners a node has, the more disks take part in its rebuild.
     /// A node with strays is a last resort, since a member does not hand them over.
@@ -130,8 +137,9 @@ impl Layout<'_> {
             shared[partner] += 1;
         }
         self.pick(others, PER_RACK, |at, site| {
-            (site.takes_chunks() && allow(at, site))
-                .then(|| (site.has_strays, site.incoming, site.trio_load().floor(), shared[at]))
+            (site.takes_chunks() && allow(at, site)).then(|| {
+                (site.has_strays, site.incoming_cost, site.trio_load().floor(), shared[at])
+            })
         })
     }
 
@@ -162,7 +170,7 @@ impl Layout<'_> {
         let target = &mut self.sites[to];
         target.trios.push(trio);
         target.bytes = target.bytes.saturating_add(bytes);
-        target.incoming += 1;
+        self.count_incoming(trio, to);
         self.closed_trios += usize::from(self.moved_trios.insert(trio));
         let (from, to) = (self.sites[from].node, self.sites[to].node);
         self.steps.push(Step::MoveCopy { trio, from, to });

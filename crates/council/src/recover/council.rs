@@ -11,7 +11,6 @@ use baton_wire::{
     Life, NodeId,
     admin::CarryOn,
     map::{ClusterMap, DiskState, NodeInfo, Standing},
-    recovery::{GetRemovals, HasStayedMounted},
 };
 
 use super::{
@@ -63,6 +62,15 @@ impl Findings {
         }
     }
 
+    /// Only a majority of the seats is sure to know of a drain, and nothing that is left can show that there was
+    /// none. So every workstation waits for an operator's word.
+    fn hold_workstations(&mut self) {
+        let is_listed = |info: &&mut NodeInfo| !info.stores && info.standing != Standing::Removed;
+        for info in self.estate.map.nodes.values_mut().filter(is_listed) {
+            info.standing = Standing::Draining;
+        }
+    }
+
     fn life(&self) -> Life {
         self.depositions.values().map(|it| it.life).fold(self.estate.map.life, Life::max)
     }
@@ -105,7 +113,7 @@ impl Recovery<'_> {
             CouncilDamage::Waiting
         } else {
             self.require_everybody(&findings)?;
-            self.hold_doubtful_workstations(&mut findings).await;
+            findings.hold_workstations();
             CouncilDamage::Lost {
                 behind: findings.presumed_horizon().version - findings.estate.map.version,
             }
@@ -128,37 +136,12 @@ impl Recovery<'_> {
         findings.add(self.ask_each(nodes, &inquest).await);
         findings.enlist_latecomers(self.seeds);
         self.require_everybody(&findings)?;
-        self.hold_doubtful_workstations(&mut findings).await;
+        findings.hold_workstations();
 
         let adopt = AdoptCharter(self.draw_up(&findings, life)?);
         let adopted = self.ask_each(findings.depositions.into_keys(), &adopt).await;
         self.council.learn(&adopt.0.outcome().map);
         self.require_all(&findings.estate.map, |node| adopted.get(node) == Some(&true))
-    }
-
-    /// A removal is on most storage nodes' disks, so some survivor knows of it if half of those are left.
-    /// Otherwise only a mount that has stayed up can show that it was not removed. That always goes for
-    /// transient ones, which no disk keeps up with. Any mount's word of a removal is taken, since a lie
-    /// lets nobody in.
-    async fn hold_doubtful_workstations(&self, findings: &mut Findings) {
-        let witnesses = findings.depositions.values().filter(|it| it.horizon.version > 0).count();
-        let members = findings.horizon().nodes as usize - removed_nodes(&findings.estate.map).len();
-        let is_doubtful = |info: &NodeInfo| info.is_transient || 2 * witnesses < members;
-        let nodes = &mut findings.estate.map.nodes;
-        let is_listed = |info: &NodeInfo| !info.stores && info.standing != Standing::Removed;
-        let listed = nodes.iter().filter(|(_, info)| is_listed(info));
-        let doubtful = listed.clone().filter(|(_, info)| is_doubtful(info));
-        let (answers, removals) = futures::future::join(
-            self.ask_each(doubtful.map(|it| *it.0), &HasStayedMounted),
-            self.ask_each(listed.map(|it| *it.0), &GetRemovals),
-        )
-        .await;
-        let removed = BTreeSet::from_iter(removals.into_values().flatten());
-        for (node, info) in nodes.iter_mut().filter(|(_, info)| is_listed(info)) {
-            if removed.contains(node) || is_doubtful(info) && answers.get(node) != Some(&true) {
-                info.standing = Standing::Draining;
-            }
-        }
     }
 
     fn draw_up(&self, findings: &Findings, life: Life) -> Result<Charter, Refused> {

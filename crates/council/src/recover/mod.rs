@@ -8,18 +8,21 @@ mod council;
 pub(crate) mod messages;
 mod shards;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     Call, NodeId, ReplicaId, ShardId, TrioId,
-    admin::{Denied, GetAwaited, GetMap, WriteOff},
+    admin::{Denied, GetAwaited, GetMap, SetStanding, WriteOff},
     council::Led,
     map::{ClusterMap, NodeInfo, Standing, VOTERS},
-    recovery::Remains,
+    recovery::{GetRemovals, Remains},
     store::COPIES,
 };
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use self::messages::{GetLife, GiveUp, RefoundShards};
 use crate::state::{Horizon, holders};
@@ -31,6 +34,8 @@ const COUNCIL_PATIENCE: Duration = Duration::from_secs(10);
 const STEP_PATIENCE: Duration = Duration::from_secs(30);
 /// A machine that has just been added first looks for the council among the lost nodes.
 const JOIN_PATIENCE: Duration = Duration::from_secs(5);
+/// Every storage node stores its map for each batch of workstations that is let in.
+const READMITTED_AT_ONCE: usize = 64;
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// An operator's end of a recovery.
@@ -53,8 +58,10 @@ pub struct Damage {
     pub survivors: Vec<NodeId>,
     /// Those of them that do not answer. They may have chunks of the lost trios, from earlier times.
     pub silent: Vec<NodeId>,
-    /// The workstations that are left draining, since only the lost nodes may have known of their removal.
+    /// The workstations that are shut out until an operator [lets them in](Recovery::readmit).
     pub held: Vec<NodeId>,
+    /// Those of them that some workstation's map shows as removed. It may lie, so this is only advice.
+    pub drained: Vec<NodeId>,
 }
 
 impl Damage {
@@ -78,6 +85,8 @@ pub enum CouncilDamage {
 pub enum Refused {
     #[error("node {0} is not a storage node of this cluster")]
     Unknown(NodeId),
+    #[error("node {0} is not a workstation of this cluster, so none has been let in")]
+    NoWorkstation(NodeId),
     #[error("nodes {} still answer; if their disks are gone for good, stop them first", names(.0))]
     Answering(Vec<NodeId>),
     #[error(
@@ -110,7 +119,7 @@ pub enum Refused {
     NoCouncil,
     #[error("the shards' replicas keep changing; run this again")]
     Unsettled,
-    #[error("the council will not remove them: {0}")]
+    #[error("the council refuses: {0}")]
     Denied(#[from] Denied),
 }
 
@@ -138,9 +147,10 @@ impl Recovery<'_> {
         };
         let trios = (self.lost_trios(&map).len(), map.trios.len());
         let answers = self.ask_each(self.survivors(&map), &GetAwaited).await;
-        let workstations = map.nodes.iter().filter(|(_, it)| !it.stores && !it.is_transient);
-        let held = workstations.filter(|(_, it)| it.standing == Standing::Draining);
-        let held = held.map(|(node, _)| *node).collect();
+        let held = held_workstations(&map);
+        let removals = self.ask_each(held.iter().copied(), &GetRemovals).await;
+        let removed = BTreeSet::from_iter(removals.into_values().flatten());
+        let drained = held.iter().copied().filter(|node| removed.contains(node)).collect();
         let silent = self.survivors(&map).filter(|node| !answers.contains_key(node)).collect();
         Ok(Damage {
             council,
@@ -149,6 +159,7 @@ impl Recovery<'_> {
             survivors: self.survivors(&map).collect(),
             silent,
             held,
+            drained,
         })
     }
 
@@ -186,6 +197,24 @@ impl Recovery<'_> {
             }
             self.rpc.host().sleep(PAUSE).await;
         }
+    }
+
+    /// Lets in the workstations that a recovery has shut out, but for these, and gives them.
+    pub async fn readmit(&self, except: &[NodeId]) -> Result<Vec<NodeId>, Refused> {
+        let map = self.map().await?;
+        // A mistyped number would let in the one that was meant.
+        if let Some(node) = except.iter().find(|it| map.nodes.get(it).is_none_or(|it| it.stores)) {
+            return Err(Refused::NoWorkstation(*node));
+        }
+        let mut held = held_workstations(&map);
+        held.retain(|node| map.is_held(*node) && !except.contains(node));
+        let let_in = async |node: &NodeId| -> Result<(), Refused> {
+            Ok(self.ask(&SetStanding { node: *node, standing: Standing::Active }).await??)
+        };
+        for batch in held.chunks(READMITTED_AT_ONCE) {
+            try_join_all(batch.iter().map(let_in)).await?;
+        }
+        Ok(held)
     }
 
     /// Whether a run that was cut short has left some node with a promise to shun this map's council.
@@ -311,6 +340,11 @@ fn fill_seats(
         }
     }
     nodes
+}
+
+fn held_workstations(map: &ClusterMap) -> Vec<NodeId> {
+    let held = map.nodes.iter().filter(|(_, it)| !it.stores && it.standing == Standing::Draining);
+    held.map(|(node, _)| *node).collect()
 }
 
 fn removed_nodes(map: &ClusterMap) -> Vec<NodeId> {

@@ -32,6 +32,8 @@ pub struct State {
     /// since a disk with the rest may turn up at any time.
     pub written_off: BTreeSet<TrioId>,
     pub last_serial: u32,
+    /// Nodes have arrived, and the data has not been evened out since.
+    pub has_grown: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub enum Row {
     AnnouncedAt(ShardId, u64),
     Seated(GroupId, Seated),
     WrittenOff(TrioId),
+    Growth(bool),
 }
 
 impl Row {
@@ -68,6 +71,7 @@ impl Row {
             }
             Self::Map(MapChange::Quota(ProjectId(project), _)) => (b'Q', *project),
             Self::Map(MapChange::Schedule(_)) => (b'P', 0),
+            Self::Map(MapChange::Acls(_)) => (b'A', 0),
             Self::Map(MapChange::Window(_)) => (b'W', 0),
             // Only the highest is kept.
             Self::Map(MapChange::Forget(_)) => (b'x', 0),
@@ -78,6 +82,7 @@ impl Row {
             Self::Seated(GroupId::Council, _) => (b'g', 0),
             Self::Seated(GroupId::Shard(ShardId(shard)), _) => (b'm', *shard),
             Self::WrittenOff(TrioId(trio)) => (b'w', *trio),
+            Self::Growth(_) => (b'G', 0),
             Self::Counters { .. } => (b'z', 0),
         };
         let [a, b, c, d] = number.to_be_bytes();
@@ -98,6 +103,7 @@ impl Default for State {
             seated,
             written_off,
             last_serial: 0,
+            has_grown: false,
         }
     }
 }
@@ -131,6 +137,7 @@ impl State {
             Row::AnnouncedAt(shard, version) => drop(self.announced_at.insert(shard, version)),
             Row::Seated(group, seated) => drop(self.seated.insert(group, seated)),
             Row::WrittenOff(trio) => drop(self.written_off.insert(trio)),
+            Row::Growth(has_grown) => self.has_grown = has_grown,
         }
     }
 
@@ -268,6 +275,10 @@ impl<'a> Writer<'a> {
 
     pub fn mark_written_off(&mut self, trio: TrioId) {
         self.write(Row::WrittenOff(trio));
+    }
+
+    pub fn set_growth(&mut self, has_grown: bool) {
+        self.write(Row::Growth(has_grown));
     }
 
     pub fn set_counters(&mut self, version: u64, last_serial: u32, turnover: u64) {

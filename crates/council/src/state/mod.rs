@@ -3,6 +3,7 @@
 //! Applying a command is deterministic, and checks again whatever must be so for it to be safe:
 //! the leader may have proposed it on the strength of an older map, or proposed it twice.
 
+mod acls;
 mod ledger;
 mod nodes;
 mod placement;
@@ -17,13 +18,14 @@ mod transients;
 
 use std::cell::{Ref, RefCell};
 
+pub use acls::AclCommand;
 use baton_consensus::{Machine, Table};
 use baton_host::Signal;
 use baton_wire::{
     Level, NodeId, ProjectId, ReplicaId, SessionId, ShardId, TrioId,
     admin::Denied,
     limits::Limits,
-    map::{MapChange, Quota, Snapshot, Standing, VOTERS},
+    map::{MapChange, Parking, Quota, Snapshot, Standing, VOTERS},
     snapshot::Schedule,
 };
 #[cfg(test)]
@@ -98,6 +100,11 @@ pub enum Command {
     Leave(SessionId),
     /// A workstation has been reloaded at another address, from level 8.
     DeclareEndpoint(NodeId, String),
+    Acls(AclCommand),
+    /// Whether the node is slow, from level 9.
+    MarkSlow(NodeId, bool),
+    /// From level 9.
+    Park(Vec<NodeId>, Parking),
 }
 
 /// One decision of the planner.
@@ -119,6 +126,8 @@ pub enum Step {
     Prefer(ShardId, NodeId),
     /// Whatever the members have counts as all that there is.
     WriteOff(TrioId),
+    /// Whether data is yet to be evened out because nodes have arrived, from level 9.
+    Growth(bool),
 }
 
 /// A Raft group.
@@ -173,6 +182,7 @@ impl Machine for Council {
         let mut state = self.state.borrow_mut();
         let mut writer = Writer::new(&mut state, table);
         let outcome = writer.execute(command);
+        writer.end_wait_for_marks();
         writer.finish();
         self.applied.notify();
         outcome
@@ -216,6 +226,9 @@ impl Writer<'_> {
             Command::RaiseLevel(level) => self.raise_level(level),
             Command::DeclareLevel(node, level) => self.declare_level(node, level),
             Command::DeclareEndpoint(node, endpoint) => self.declare_endpoint(node, endpoint),
+            Command::Acls(command) => self.execute_on_acls(command),
+            Command::MarkSlow(node, is_slow) => self.mark_slow(node, is_slow),
+            Command::Park(nodes, parking) => return self.park(&nodes, parking),
             Command::GiveUp(nodes) => self.give_up(&nodes),
             Command::RefoundShards(orders) => self.refound_shards(orders),
             Command::Refound(charter) => self.refound(*charter),

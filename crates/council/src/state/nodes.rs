@@ -6,7 +6,7 @@ use baton_wire::{
     Level, NodeId, OtherFormat, ReplicaId,
     admin::Denied,
     limits::Limits,
-    map::{DiskState, MapChange, NodeInfo, Standing, VOTERS},
+    map::{DiskState, MapChange, NodeInfo, Parking, Standing, VOTERS},
 };
 
 use super::{Condition, GroupId, QUORUM, Registration, State, Step, Writer, holders};
@@ -149,6 +149,7 @@ impl Writer<'_> {
             return;
         }
         self.raise_level(self.entry_level());
+        self.found_without_acls();
         let seats = first_seats(&founders).iter().map(|seat| seat.node).collect::<Vec<_>>();
         let stamp = first_stamp(&founders);
         for Founder { node, endpoint, rack } in founders {
@@ -265,13 +266,40 @@ impl Writer<'_> {
         }
     }
 
+    pub(super) fn mark_slow(&mut self, node: NodeId, is_slow: bool) {
+        if let Some(info) = self.map().nodes.get(&node).cloned() {
+            self.set_node(node, NodeInfo { is_slow, ..info });
+        }
+    }
+
     pub(super) fn set_standing(&mut self, node: NodeId, standing: Standing) -> Result<(), Denied> {
         may_take_standing(self, node, standing)?;
         let info = self.map().nodes.get(&node).cloned().ok_or(Denied::Unknown)?;
-        self.set_node(node, NodeInfo { standing, ..info });
+        let parked = info.parking().filter(|_| standing == Standing::Maintenance);
+        self.set_node(node, NodeInfo { standing, parked, ..info });
         if standing == Standing::Removed {
             self.expire_latest(node);
         }
+        Ok(())
+    }
+
+    /// Unlike maintenance, this may take nodes that a group needs, since their seats are about to move.
+    pub(super) fn park(&mut self, nodes: &[NodeId], parking: Parking) -> Result<(), Denied> {
+        let mut changed = Vec::new();
+        for node in nodes {
+            let info = self.map().nodes.get(node).filter(|it| it.stores).ok_or(Denied::Unknown)?;
+            if info.standing == Standing::Removed {
+                return Err(Denied::Removed);
+            }
+            let (standing, parked) = (Standing::Maintenance, Some(parking));
+            changed.push((*node, NodeInfo { standing, parked, ..info.clone() }));
+        }
+        let others =
+            self.map().nodes.iter().filter(|it| it.1.is_serving() && !nodes.contains(it.0));
+        if others.count() < VOTERS {
+            return Err(Denied::TooFewNodes);
+        }
+        changed.into_iter().for_each(|(node, info)| self.set_node(node, info));
         Ok(())
     }
 

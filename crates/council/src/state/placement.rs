@@ -30,6 +30,7 @@ impl Writer<'_> {
             Step::MoveSeat { group, from, to } => self.move_seat(group, from, to),
             Step::MoveCopy { trio, from, to } => self.move_copy(trio, from, to),
             Step::WriteOff(trio) => self.write_off(trio),
+            Step::Growth(has_grown) => self.set_growth(has_grown),
             Step::Prefer(shard, node) => {
                 let preferred = Some(node);
                 if let Some(info) = self.map().shards.get(&shard) {

@@ -219,6 +219,7 @@ impl Writer<'_> {
             ));
         }
         self.suspect_snapshots();
+        self.doubt_acls();
         // The shards may have forgotten any session's locks, tokens, receipts and condemned chunks.
         for node in Vec::from_iter(self.map().sessions.keys().copied()) {
             self.expire_latest(node);
@@ -262,6 +263,7 @@ impl Writer<'_> {
             let ended = SessionInfo { incarnation, expired_through: incarnation, expiry, ..old };
             self.change(MapChange::Session(node, ended));
         }
+        self.inherit_acls(&map, leap);
         self.skip_transient_numbers(leap);
         self.inherit_shards(&map, horizon, leap);
         self.inherit_trios(&map, horizon, leap, &seats);

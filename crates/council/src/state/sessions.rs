@@ -3,6 +3,7 @@
 use baton_consensus::TERM_LEAP;
 use baton_wire::{
     NodeId, SessionId,
+    acl::Stage,
     council::Joined,
     map::{Leap, MapChange, NodeInfo, SessionInfo, ShardInfo, Standing},
 };
@@ -47,7 +48,11 @@ impl Writer<'_> {
         self.expire_latest(node);
         let info = self.session_info(node);
         let incarnation = info.incarnation + 1;
-        self.change(MapChange::Session(node, SessionInfo { incarnation, ..info }));
+        let may_cache_no_acl = info.may_cache_no_acl || self.map().acls.stage == Stage::Absent;
+        self.change(MapChange::Session(
+            node,
+            SessionInfo { incarnation, may_cache_no_acl, ..info },
+        ));
         self.set_nonce(node, join.nonce);
     }
 
@@ -62,12 +67,10 @@ impl Writer<'_> {
     pub(super) fn end_session(&mut self, session: SessionId, has_left: bool) {
         if self.is_live(session) {
             let (expired_through, expiry) = (session.incarnation, self.map().expiry + 1);
-            let info = SessionInfo {
-                expired_through,
-                expiry,
-                has_left,
-                ..self.session_info(session.node)
-            };
+            let old = self.session_info(session.node);
+            // A mount says that it leaves only once it has ended.
+            let may_cache_no_acl = old.may_cache_no_acl && !has_left;
+            let info = SessionInfo { expired_through, expiry, has_left, may_cache_no_acl, ..old };
             self.change(MapChange::Session(session.node, info));
         }
     }

@@ -46,6 +46,7 @@ impl Writer<'_> {
 
     pub(super) fn forget(&mut self, node: NodeId) {
         if self.may_forget(node) {
+            self.keep_mark_of(node);
             self.erase(node);
         }
     }

@@ -210,7 +210,9 @@ impl Mount {
                 if !self.withholds_acknowledgement.get() {
                     acknowledged = have;
                 }
-                let Some(renewal) = link.attempt(&Renew { session, have, acknowledged }).await
+                let Some(renewal) = link
+                    .attempt(&Renew { session, have, acknowledged, lag: Default::default() })
+                    .await
                 else {
                     continue;
                 };

@@ -137,7 +137,7 @@ fn a_stray_join_cannot_end_a_later_session() {
 fn nobody_renews_anothers_session_or_administers_as_a_mount() {
     let cluster = Cluster::start(6, 5);
     let (link, session) = (cluster.link(Role::Mount), cluster.session(NodeId(1)));
-    let renew = Renew { session, have: 0, acknowledged: u64::MAX };
+    let renew = Renew { session, have: 0, acknowledged: u64::MAX, lag: Default::default() };
     assert!(cluster.world.block_on(cluster.world.timeout(secs(3.0), link.call(&renew))).is_none());
     let evict = Evict { session };
     assert!(cluster.world.block_on(cluster.world.timeout(secs(3.0), link.call(&evict))).is_none());

@@ -5,6 +5,8 @@
 //! node's link, or may already show the removal, or belong to a file that has since been moved
 //! away. So from before the reply until the kernel has subtracted, it is told one name too many.
 //! Those replies have no lifetime, so no `stat` shows them, and `GETATTR`, which one would, waits.
+//!
+//! If the kernel cannot be told in time, the call gives `EIO`, for which it subtracts nothing.
 
 use std::rc::Rc;
 
@@ -48,18 +50,24 @@ impl Caches {
     }
 
     /// Raises the kernel's count for a file that has `links` names left, if that is known, and
-    /// keeps it so until [`Self::end_overcounts`].
-    pub async fn overcount(self: &Rc<Self>, ino: Ino, links: Option<u32>) {
+    /// keeps it so until [`Self::end_overcounts`]. If false, the kernel must not be made to subtract.
+    #[must_use]
+    pub async fn overcount(self: &Rc<Self>, ino: Ino, links: Option<u32>) -> bool {
         self.with_inode(ino, |inode| {
             links.inspect(|links| inode.set_links(*links));
             inode.overcounts += 1;
         });
         // A knock that lands makes void every reply that was on its way.
         let raise = async { while self.knock(ino).await.is_some_and(|seen| seen.links < 2) {} };
-        // The change stands, so it cannot fail. And the knock may wait for a read that waits for the caller's locks.
-        if self.host.timeout(PATIENCE, raise).await.is_err() {
-            tracing::warn!(%ino, "the kernel may refuse a link to this file until it next asks about it");
-        }
+        // The knock may wait for a read that waits for the caller's locks.
+        self.host.timeout(PATIENCE, raise).await.is_ok()
+    }
+
+    /// For a name that has been changed, though the kernel is to be given an error. No walk uses it afterwards.
+    pub async fn withdraw_name(self: &Rc<Self>, (dir, name): (Node, &Name)) {
+        let lease = self.names.borrow_mut().recalled_name(dir, name, self.host.now());
+        self.evict(dir, Vec::from_iter(lease.map(|lease| (name.clone(), lease))));
+        self.evicted_or_barred(dir).await;
     }
 
     /// Call it with the reply. The kernel has subtracted once the caller has moved on, or has let go of `dir`.

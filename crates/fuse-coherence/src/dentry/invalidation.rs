@@ -14,19 +14,22 @@ use baton_wire::{
     fs::{Entry, Kind, Name},
 };
 
-use super::{names::Lease, negative};
-use crate::{Caches, TIDY_EVERY, WAKE_MARGIN};
+use super::names::Lease;
+use crate::{Caches, WAKE_MARGIN};
 
 /// How long an eviction may be held up before its directory is barred instead.
 const PATIENCE: Duration = Duration::from_millis(5);
 /// The least that is waited for an eviction, even of names whose lifetimes are over.
 const WAIT_MIN: Duration = Duration::from_millis(5);
+/// How long an eviction of lasting absences waits for the lock, before they are dropped without it.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 pub type Batch = Vec<(Name, Lease)>;
 
 impl Caches {
     /// Starts evicting names. First the replies that could revive them must land. They then count as
-    /// gone when the kernel has been told, or when even lifetimes that began just then are over.
+    /// gone when the kernel has been told, or when even lifetimes that began just then are over, and lasting
+    /// absences have been dropped without the lock.
     pub(crate) fn evict(self: &Rc<Self>, dir: Node, batch: Batch) {
         let Some(mut until) = batch.iter().map(|(_, lease)| lease.end()).max() else { return };
         let (in_hand, length) =
@@ -40,11 +43,8 @@ impl Caches {
             directory.evictions += 1;
             directory.evicted_until = directory.evicted_until.max(until);
         }
-        // Not later: if this process were paused meanwhile, other nodes would stop waiting for it.
-        let is_lasting = batch.iter().any(|(_, lease)| lease.is_lasting());
-        if is_lasting {
-            self.bar(dir);
-        }
+        let lasting = batch.iter().filter(|(_, lease)| lease.is_lasting);
+        let lasting = Vec::from_iter(lasting.map(|(name, _)| name.clone()));
         // A kernel that cannot expire names is left to let the lifetimes of directories run out.
         let is_dir = |lease: &Lease| lease.entry.is_some_and(|entry| entry.kind == Kind::Dir);
         let (outlived, told): (Batch, Batch) =
@@ -53,14 +53,14 @@ impl Caches {
         self.host.spawn(async move {
             caches.landed(in_hand).await;
             let now = caches.host.now();
-            until = until.max(now + length.max(WAIT_MIN));
+            until = until.max(now + length.max(if lasting.is_empty() { WAIT_MIN } else { LOCK_PATIENCE }));
             let mut telling = pin!(telling);
-            let over = async {
-                for _ in 0..if is_lasting { negative::SWEEPS } else { 0 } {
-                    caches.host.sleep(TIDY_EVERY).await;
+            let over = pin!(async {
+                caches.host.sleep_until(until).await;
+                if !lasting.is_empty() {
+                    Box::pin(caches.walk_off(dir, &lasting)).await;
                 }
-                caches.host.sleep_until(until).await
-            };
+            });
             let unfinished = matches!(race(&mut telling, over).await, Either::Right(()));
             if !outlived.is_empty() {
                 caches.host.sleep_until(until).await;
@@ -107,8 +107,11 @@ impl Caches {
     pub(crate) async fn evicted_or_barred(self: &Rc<Self>, dir: Node) {
         let is_evicted =
             || self.names.borrow().directories.get(&dir).is_none_or(|it| it.evictions == 0);
+        // Such a change has the lock, so the eviction cannot end before it does.
+        let is_locked = || self.client.is_changing_directory(self.ino_of(dir));
         if !is_evicted()
-            && self.host.timeout(PATIENCE, self.progress.until(is_evicted)).await.is_err()
+            && (is_locked()
+                || self.host.timeout(PATIENCE, self.progress.until(is_evicted)).await.is_err())
         {
             self.bar(dir);
             self.lifetime_ended(self.ino_of(dir)).await;
@@ -189,7 +192,7 @@ impl Caches {
         let Some(source) = names.directories.get(&from.0) else { return };
         let mut lease = source.leases.get(from.1).map(|lease| Lease {
             entry: Some(moved),
-            sweeps_left: 0,
+            is_lasting: false,
             ..*lease
         });
         if source.evictions > 0 {

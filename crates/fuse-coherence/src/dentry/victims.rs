@@ -11,21 +11,33 @@ use baton_wire::{
     Ino,
     fs::{Kind, Name},
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
+    handover::frozen,
     node_id::nodes::{Nodes, hash},
     shared::ledger::Entry,
 };
 
 const SEEKERS_MAX: usize = 4096;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Victims {
     /// By the hash of a name, the directory that the kernel last heard it to mean.
     believed: Map<u64, Ino>,
     /// Each thread's last lookup, if it found a directory: the hash of the name, and that directory.
     sought: Map<u32, (u64, Ino)>,
+}
+
+impl From<&Victims> for frozen::Victims {
+    fn from(live: &Victims) -> Self {
+        Self { believed: live.believed.clone(), sought: live.sought.clone() }
+    }
+}
+
+impl From<frozen::Victims> for Victims {
+    fn from(frozen: frozen::Victims) -> Self {
+        Self { believed: frozen.believed, sought: frozen.sought }
+    }
 }
 
 impl Victims {

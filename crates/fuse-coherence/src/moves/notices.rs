@@ -33,6 +33,13 @@ pub struct Notice {
     is_own: bool,
 }
 
+impl Notice {
+    /// A mover that takes long may have failed, and is not waited for.
+    fn is_rivals(&self, now: Time) -> bool {
+        !self.is_own && now - self.since < PUSH_LIMIT
+    }
+}
+
 /// While it lives, this mount has notice of a move of its own.
 pub struct OwnNotice<'a> {
     caches: &'a Rc<Caches>,
@@ -97,11 +104,9 @@ impl Caches {
         is_new
     }
 
-    /// The first in rank of the notices for such directories. A mover that
-    /// takes long may have failed, and is not waited for.
+    /// The first in rank of the notices for such directories.
     pub fn first_rival(&self, such: impl Fn(Ino) -> bool) -> Option<u64> {
-        let is_rival =
-            |it: &Notice| !it.is_own && such(it.ino) && self.host.now() - it.since < PUSH_LIMIT;
+        let is_rival = |it: &Notice| it.is_rivals(self.host.now()) && such(it.ino);
         self.places
             .borrow()
             .notices
@@ -109,6 +114,13 @@ impl Caches {
             .filter(|it| is_rival(it.1))
             .map(|it| it.0 >> RANK_SHIFT)
             .min()
+    }
+
+    /// The number, the directory and the new parent of each.
+    pub fn rivals_notices(&self) -> Vec<(u64, Ino, Ino)> {
+        let places = self.places.borrow();
+        let rivals = places.notices.iter().filter(|(_, it)| it.is_rivals(self.host.now()));
+        rivals.map(|(notice, it)| (*notice, it.ino, it.to)).collect()
     }
 
     pub fn has_old_notice(&self, ino: Ino) -> bool {

@@ -71,6 +71,19 @@ impl Caches {
         }
     }
 
+    /// Saves and drops the file's pages that can be stored into, while no read of it is being answered. It touches no
+    /// others, and none of a held read, so only a fault on one that the kernel has evicted can be in its way.
+    pub async fn yield_filled(&self, ino: Ino) {
+        let (page, began) = (rustix::param::page_size() as u64, self.tick());
+        let mut pages = self.storable_pages(ino);
+        pages.retain(|&at| !self.has_held_read(ino, at..at + page));
+        let runs = pages.chunk_by(|at, next| at + page == *next);
+        let runs = runs.map(|run| (run[0], run.len() as u64 * page)).collect();
+        if self.purge_stretches(ino, runs).1.await.is_some() {
+            self.forget_twins(ino, 0..u64::MAX, began).await;
+        }
+    }
+
     /// Drops the pages that were read with no claim, and so may be old. None of them is dirty, and the
     /// reads under way start again, so this waits for no other node.
     pub async fn purge_unowned(self: Rc<Self>, ino: Ino) {

@@ -18,10 +18,9 @@ use baton_fuse_sys::caller;
 use baton_host::Map;
 use baton_wire::{Errno, Ino, timing::PATIENCE};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::{KNOCK_PATIENCE, size_refused};
-use crate::{Caches, Inode, Tick, WAKE_MARGIN, inode::Late};
+use crate::{Caches, Inode, Tick, WAKE_MARGIN, handover::frozen, inode::Late};
 
 /// Beyond this many bytes, the pages that were read longest ago are purged.
 const BUDGET: usize = 256 << 20;
@@ -30,31 +29,50 @@ const KEPT_QUARTERS: usize = 3;
 /// What a twin costs besides its bytes.
 const OVERHEAD: usize = 96;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Twins {
     /// By the offsets of the pages.
     files: Map<Ino, BTreeMap<u64, Twin>>,
     weight: usize,
-    #[serde(skip)]
     is_shedding: bool,
     /// The kernel's sizes that calls are about to raise. See [`Crop`].
-    #[serde(skip)]
     crops: Vec<(Ino, u64)>,
     /// Where cached pages may be cropped, and how many crops there had been before each.
-    #[serde(skip)]
     cropped: Map<Ino, BTreeMap<u64, u64>>,
-    #[serde(skip)]
     crop_count: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 struct Twin {
     /// The rest of the page is zeros.
     bytes: Bytes,
     /// The kernel's size may end here, or have done so. So it may clear what follows.
     cropped_at: Option<usize>,
-    #[serde(skip)]
     filled: Tick,
+}
+
+impl From<&Twins> for frozen::Twins {
+    fn from(live: &Twins) -> Self {
+        let freeze = |(offset, twin): (&u64, &Twin)| {
+            (*offset, frozen::Twin { bytes: twin.bytes.clone(), cropped_at: twin.cropped_at })
+        };
+        let files =
+            live.files.iter().map(|(ino, twins)| (*ino, twins.iter().map(freeze).collect()));
+        Self { files: files.collect(), weight: live.weight }
+    }
+}
+
+impl From<frozen::Twins> for Twins {
+    fn from(frozen: frozen::Twins) -> Self {
+        let thaw = |(offset, frozen::Twin { bytes, cropped_at })| {
+            (offset, Twin { bytes, cropped_at, filled: Tick::default() })
+        };
+        let files = frozen
+            .files
+            .into_iter()
+            .map(|(ino, twins)| (ino, twins.into_iter().map(thaw).collect()));
+        Self { files: files.collect(), weight: frozen.weight, ..Self::default() }
+    }
 }
 
 impl Twin {
@@ -223,12 +241,22 @@ impl Drop for Crop {
 impl Caches {
     /// Whether programs could dirty more than this many bytes of pages without our hearing of it.
     pub fn may_dirty_over(&self, bytes: usize) -> bool {
-        self.twins.borrow().files.values().map(BTreeMap::len).sum::<usize>() * page_len() > bytes
+        self.all_storable_bytes() > bytes
+    }
+
+    pub fn all_storable_bytes(&self) -> usize {
+        self.twins.borrow().files.values().map(BTreeMap::len).sum::<usize>() * page_len()
     }
 
     /// The size of the file's pages that may hold unsaved stores. We cannot tell which of them do.
     pub fn storable_bytes(&self, ino: Ino) -> u64 {
         (self.twins.borrow().files.get(&ino).map_or(0, BTreeMap::len) * page_len()) as u64
+    }
+
+    /// The files that have any.
+    pub fn storable_files(&self) -> Vec<Ino> {
+        let files = &self.twins.borrow().files;
+        files.iter().filter(|(_, twins)| !twins.is_empty()).map(|(ino, _)| *ino).collect()
     }
 
     /// Their offsets.

@@ -46,6 +46,7 @@ impl Holder {
         else {
             return !stack::is_visible();
         };
+        let frames = baton_fuse_sys::symbols::with_plain_names(frames);
         let top = frames.lines().find(|frame| !frame.contains("down_write"));
         frames.contains(" fuse_removexattr+") || top.is_some_and(|it| it.contains("removexattr"))
     }

@@ -4,18 +4,23 @@
 //! it. So wherever the daemon stops, the ledger may overstate what the kernel has, and never
 //! understates it. Each word is written whole, and an entry's tag last.
 
-use std::sync::atomic::{
-    AtomicU64,
-    Ordering::{Acquire, Release},
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{
+        AtomicU64,
+        Ordering::{Acquire, Release},
+    },
 };
 
 use baton_client::Stake;
 use baton_fuse_proto::request::Node;
 use baton_fuse_sys::init::Features;
 use baton_host::Map;
-use baton_wire::{Ino, decode, encode, fs::Kind};
+use baton_wire::{
+    Ino, decode, encode,
+    fs::{Kind, Name},
+};
 
-use super::absences;
 use crate::OpenFile;
 
 /// Slots that were never used take no memory.
@@ -32,8 +37,12 @@ const LOCKS: u64 = 7;
 const FENCE: u64 = 16;
 const SENT_BACK: u64 = 20;
 const FORFEITS: u64 = 27;
-/// A tag's upper part holds an inode's kind, or a request's number.
+const ABSENCE: u64 = 28;
+/// A tag's upper part holds an inode's kind, a request's number, or some of a name.
 const KIND_SHIFT: u32 = 8;
+/// So much of a name fits in one entry. The lowest bits of its key say which part it is.
+const PART_LEN: usize = 15;
+const PART_BITS: u32 = 5;
 
 #[derive(Clone, Copy)]
 pub enum Entry {
@@ -79,6 +88,12 @@ pub enum Entry {
         thread: u32,
         dir: Node,
     },
+    /// A part of a name whose absence the kernel may keep until it is evicted, padded with zeros.
+    Absence {
+        key: u64,
+        dir: Node,
+        part: [u8; PART_LEN],
+    },
 }
 
 impl Entry {
@@ -99,6 +114,12 @@ impl Entry {
             Self::Forfeits { ino, told } => [FORFEITS, ino.0, told.into(), 0],
             Self::SentBack { thread } => [SENT_BACK, thread.into(), 0, 0],
             Self::InHand { thread, dir } => [IN_HAND, thread.into(), dir.0, 0],
+            Self::Absence { key, dir, part } => {
+                let mut bytes = [ABSENCE as u8; 16];
+                bytes[1..].copy_from_slice(&part);
+                let both = u128::from_le_bytes(bytes);
+                [both as u64, key, dir.0, (both >> 64) as u64]
+            }
         }
     }
 
@@ -122,9 +143,36 @@ impl Entry {
             FORFEITS => Self::Forfeits { ino: Ino(key), told: first as u32 },
             SENT_BACK => Self::SentBack { thread: key as u32 },
             IN_HAND => Self::InHand { thread: key as u32, dir: Node(first) },
+            ABSENCE => {
+                let [_, part @ ..] = (u128::from(second) << 64 | u128::from(tag)).to_le_bytes();
+                Self::Absence { key, dir: Node(first), part }
+            }
             _ => return None,
         })
     }
+
+    fn of_absence(number: u64, dir: Node, name: &Name) -> Vec<Self> {
+        let entry = |(key, bytes): (u64, &[u8])| {
+            let mut part = [0; PART_LEN];
+            part[..bytes.len()].copy_from_slice(bytes);
+            Self::Absence { key, dir, part }
+        };
+        (number << PART_BITS..).zip(name.0.chunks(PART_LEN)).map(entry).collect()
+    }
+}
+
+/// The absences among these entries. One that was being entered or erased is cut short, and the kernel does not have it.
+pub fn absences_in(entries: &[Entry]) -> Vec<(Node, Name)> {
+    let part = |entry: &Entry| match *entry {
+        Entry::Absence { key, dir, part } => Some((key, (dir, part))),
+        _ => None,
+    };
+    let mut names = BTreeMap::<u64, (Node, Vec<u8>)>::new();
+    for (key, (dir, part)) in BTreeMap::from_iter(entries.iter().filter_map(part)) {
+        let (_, name) = names.entry(key >> PART_BITS).or_insert((dir, Vec::new()));
+        name.extend(part.iter().take_while(|byte| **byte != 0));
+    }
+    names.into_values().filter_map(|(dir, name)| Some((dir, Name::new(&name).ok()?))).collect()
 }
 
 #[repr(C)]
@@ -135,7 +183,6 @@ pub struct Pages {
     door: AtomicU64,
     used: AtomicU64,
     slots: [[AtomicU64; 4]; SLOTS],
-    pub absences: absences::Logs,
 }
 
 impl Pages {
@@ -157,7 +204,9 @@ pub struct Ledger {
     slots: Map<(u64, u64), usize>,
     free: Vec<usize>,
     has_overflowed: bool,
-    pub absences: absences::Writer,
+    /// The number of each absence, and the last that was given.
+    absences: Map<Node, Map<Name, u64>>,
+    last_absence: u64,
 }
 
 impl Ledger {
@@ -189,6 +238,32 @@ impl Ledger {
         }
     }
 
+    pub fn put_absence(&mut self, pages: &Pages, dir: Node, name: &Name) {
+        let names = self.absences.entry(dir).or_default();
+        if !names.contains_key(name) {
+            self.last_absence += 1;
+            names.insert(name.clone(), self.last_absence);
+            let parts = Entry::of_absence(self.last_absence, dir, name);
+            parts.into_iter().for_each(|part| self.put(pages, part));
+        }
+    }
+
+    /// `take_dropped` is to take out of each directory's absences those that the kernel no longer has.
+    pub fn erase_absences(
+        &mut self,
+        pages: &Pages,
+        take_dropped: impl Fn(Node, &mut Map<Name, u64>) -> Vec<(Name, u64)>,
+    ) {
+        let mut parts = Vec::new();
+        self.absences.retain(|dir, names| {
+            for (name, number) in take_dropped(*dir, names) {
+                parts.extend(Entry::of_absence(number, *dir, &name));
+            }
+            !names.is_empty()
+        });
+        parts.into_iter().rev().for_each(|part| self.erase(pages, part));
+    }
+
     /// How many references the kernel has to an id.
     pub fn references(&self, pages: &Pages, node: Node) -> u64 {
         let slot = self.slots.get(&(REFERENCES, node.0)).and_then(|slot| pages.slots.get(*slot));
@@ -201,6 +276,32 @@ impl Ledger {
         if let Some(slot) = self.slots.remove(&(u64::from(tag as u8), key)) {
             pages.slots.get(slot).inspect(|[tag, ..]| tag.store(FREE, Release));
             self.free.push(slot);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::table::Shared, *};
+
+    #[test]
+    fn absences_of_every_length_are_read_back_until_they_are_erased() {
+        let (shared, mut ledger) = (Shared::create().unwrap(), Ledger::default());
+        let pages = &shared.table().ledger;
+        let read = || absences_in(&Vec::from_iter(pages.entries()));
+        let absence = |len: u8| {
+            let bytes = Vec::from_iter((0..len).map(|at| len.wrapping_add(at) | 0x80));
+            (Node(u64::from(len % 2)), Name::new(&bytes).unwrap())
+        };
+        let all = Vec::from_iter((1..=255).map(absence));
+        // The second round reuses slots, so a name's parts are no longer in order.
+        for _ in 0..2 {
+            all.iter().chain(&all).for_each(|(dir, name)| ledger.put_absence(pages, *dir, name));
+            assert_eq!(read(), all);
+            ledger.erase_absences(pages, |dir, it| it.extract_if(|_, _| dir == Node(0)).collect());
+            assert!(read().iter().eq(all.iter().step_by(2)));
+            ledger.erase_absences(pages, |_, names| names.drain().collect());
+            assert_eq!(pages.entries().count(), 0);
         }
     }
 }

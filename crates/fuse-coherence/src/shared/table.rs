@@ -34,13 +34,19 @@ pub struct Table {
     binary: AtomicU64,
     /// 0 if it has died together with its own supervisor.
     pub daemon: AtomicU64,
+    /// The thread of the daemon that starts its supervisors and sentries.
+    pub mount_thread: AtomicU64,
     pub owner: AtomicU64,
     pub connection: AtomicU64,
     pub window_end: AtomicU64,
     /// Until when other nodes wait for this one. It is the window's end, unless the daemon has closed that early.
     pub heard_until: AtomicU64,
+    /// That of the session whose crash the supervisor may report, or 0.
+    pub incarnation: AtomicU64,
     /// One more than the time from which the kernel's size for some open file may be old, or 0.
     doubts_due: AtomicU64,
+    /// One more than the time by which the pages of [`Self::overdue_files`] must have gone, or 0.
+    purges_due: AtomicU64,
     /// Not 0 while the daemon may have taken calls from the gate that it has not answered.
     pub has_waiters_in_hand: AtomicU64,
     pub is_gate_open: AtomicU64,
@@ -52,6 +58,8 @@ pub struct Table {
     pub is_accepted: AtomicU64,
     /// Not 0 once a supervisor has passed the mount on, or begun to end it.
     pub is_spent: AtomicU64,
+    /// Not 0 once a supervisor has passed the mount on, or done all that it can to end it.
+    pub is_sentry_relieved: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.
     pub can_keep: AtomicU64,
     /// The names of the list of debts, or 0 if no purge can show that a file had no stores.
@@ -70,6 +78,8 @@ pub struct Table {
     pub slots: [AtomicU64; SLOTS],
     /// The bits of each slot's [`Uses`].
     uses: [AtomicU8; SLOTS],
+    /// For each slot, whether the daemon is dropping pages that no leader may be refreshing any more.
+    is_purging: [AtomicU8; SLOTS],
     /// For each slot, one more than the time from which an append may have found an old end, or 0.
     dues: [AtomicU64; SLOTS],
     /// Each slot's [`Holder`], or 0.
@@ -92,6 +102,32 @@ impl Table {
 
     pub fn set_doubts_due(&self, due: Option<Time>) {
         self.doubts_due.store(due.map_or(0, |due| due.0 + 1), SeqCst);
+    }
+
+    pub fn purges_due(&self) -> Option<Time> {
+        self.purges_due.load(SeqCst).checked_sub(1).map(Time)
+    }
+
+    /// Other nodes stop waiting for the file's purge when the present window ends, however many follow.
+    pub fn begin_purge(&self, slot: u32) {
+        self.is_purging[slot as usize].store(true.into(), SeqCst);
+        let due = self.heard_until.load(SeqCst) + 1;
+        let _an_earlier_one_will_do = self.purges_due.compare_exchange(0, due, SeqCst, SeqCst);
+    }
+
+    pub fn end_purge(&self, slot: u32) {
+        self.is_purging[slot as usize].store(false.into(), SeqCst);
+    }
+
+    /// The files whose purges were due by then and have not ended. The caller must purge them, since nobody is told again.
+    pub fn overdue_files(&self, by: Time) -> Vec<Ino> {
+        let take = |due| (1..=by.0 + 1).contains(&due).then_some(0);
+        if self.purges_due.fetch_update(SeqCst, SeqCst, take).is_err() {
+            return Vec::new();
+        }
+        let is_purging = |slot: u32| self.is_purging[slot as usize].load(SeqCst) != 0;
+        let read = self.files(|uses| uses.reading);
+        read.filter_map(|(slot, ino)| is_purging(slot).then_some(ino)).collect()
     }
 
     /// Whether this process can read it.

@@ -8,17 +8,17 @@ use std::{
     },
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{Arc, Mutex, PoisonError, atomic::Ordering::SeqCst},
+    sync::{Arc, atomic::Ordering::SeqCst},
     thread,
     time::Duration,
 };
 
 use baton_fuse_sys::{aside, device::Device, mount};
 use baton_host::Time;
-use baton_wire::Ino;
-use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, kill_process, pidfd_open, pidfd_send_signal,
-    waitid,
+use baton_wire::{Ino, SessionId};
+use rustix::{
+    process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, kill_process, pidfd_open, waitid},
+    thread::gettid,
 };
 
 use super::{
@@ -30,24 +30,6 @@ use super::{
 };
 
 const ACCEPTANCE_POLL: Duration = Duration::from_millis(1);
-/// A sentry that is stuck in a purge may be waiting for the next daemon.
-const DISMISSAL_LIMIT: Duration = Duration::from_secs(1);
-
-/// The mount's thread has halted by the time that [`dismiss_sentry`] needs this.
-static LATEST_SENTRY: Mutex<Option<OwnedFd>> = Mutex::new(None);
-
-/// Ends and reaps the sentry of a mount that has been handed over, before an `exec` of a release that has none.
-pub fn dismiss_sentry() {
-    let Some(sentry) = LATEST_SENTRY.lock().unwrap_or_else(PoisonError::into_inner).take() else {
-        return;
-    };
-    let _ = pidfd_send_signal(&sentry, Signal::KILL);
-    let (give_up, how) =
-        (super::now() + DISMISSAL_LIMIT, WaitIdOptions::EXITED | WaitIdOptions::NOHANG);
-    while matches!(waitid(WaitId::PidFd(sentry.as_fd()), how), Ok(None)) && super::now() < give_up {
-        thread::sleep(ACCEPTANCE_POLL);
-    }
-}
 
 pub struct Watch {
     how: Supervisor,
@@ -109,6 +91,7 @@ impl Watch {
         let connection = mount::connection_at(mountpoint)?.unwrap_or(0);
         shared.table().connection.store(connection.into(), SeqCst);
         shared.table().daemon.store(std::process::id().into(), SeqCst);
+        shared.table().mount_thread.store(gettid().as_raw_pid() as u64, SeqCst);
         shared.table().owner.store(how.owner, SeqCst);
         kept.set(CONNECTION, Some(device.as_fd().try_clone_to_owned()?));
         kept.set(TABLE, Some(shared.file.try_clone()?.into()));
@@ -176,6 +159,13 @@ impl Watch {
         self.shared.table().heard_until.store(until.0, SeqCst);
     }
 
+    pub fn name_session(&self, session: Option<SessionId>) {
+        self.shared
+            .table()
+            .incarnation
+            .store(session.map_or(0, |it| it.incarnation.into()), SeqCst);
+    }
+
     pub fn heard_until(&self) -> Time {
         Time(self.shared.table().heard_until.load(SeqCst))
     }
@@ -228,6 +218,14 @@ impl Watch {
         self.shared.table().set_due(slot, due);
     }
 
+    pub fn begin_purge(&self, slot: u32) {
+        self.shared.table().begin_purge(slot);
+    }
+
+    pub fn end_purge(&self, slot: u32) {
+        self.shared.table().end_purge(slot);
+    }
+
     pub fn timely_holder(&self, slot: u32) -> Option<Holder> {
         self.shared.table().timely_holder(slot)
     }
@@ -248,6 +246,7 @@ impl Watch {
         self.set_uses(slot, Uses::default());
         self.shared.table().slots[slot as usize].store(0, SeqCst);
         self.forget_holder(slot);
+        self.end_purge(slot);
         self.free.push(slot);
     }
 
@@ -295,8 +294,6 @@ impl Watch {
         let sentry = Process::spawn(&mut command, &self.mountpoint, &self.kept)?;
         let Process(child, _) = self.sentry.insert(sentry);
         self.kept.set(SENTRY, Some(pidfd_open(Pid::from_child(child), PidfdFlags::empty())?));
-        *LATEST_SENTRY.lock().unwrap_or_else(PoisonError::into_inner) =
-            self.kept.copy_of(SENTRY).ok();
         self.process.iter().for_each(|it| it.tell(&self.kept));
         let pid_file = self.how.pid_file.as_ref().map(|it| it.with_extension(SENTRY_COMMAND));
         pid_file.map_or(Ok(()), |file| fs::write(file, format!("{}\n", child.id())))

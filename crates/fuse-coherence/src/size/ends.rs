@@ -4,14 +4,26 @@
 //! it cuts a file back after a failed write. Neither is marked as such. A request with any other
 //! number is surely what it seems.
 
-use serde::{Deserialize, Serialize};
+use crate::handover::frozen;
 
 /// Two sizes, or all that lie between them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 struct Sizes {
     low: u64,
     high: u64,
     is_range: bool,
+}
+
+impl From<Sizes> for frozen::Sizes {
+    fn from(live: Sizes) -> Self {
+        Self { low: live.low, high: live.high, is_range: live.is_range }
+    }
+}
+
+impl From<frozen::Sizes> for Sizes {
+    fn from(frozen: frozen::Sizes) -> Self {
+        Self { low: frozen.low, high: frozen.high, is_range: frozen.is_range }
+    }
 }
 
 impl Sizes {
@@ -41,12 +53,24 @@ impl Sizes {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Ends {
     /// What a call finds that takes the file's lock from now on.
     current: Sizes,
     /// What one may have found that has the lock already, and that we have yet to hear from.
     former: Option<Sizes>,
+}
+
+impl From<Ends> for frozen::Ends {
+    fn from(live: Ends) -> Self {
+        Self { current: live.current.into(), former: live.former.map(Into::into) }
+    }
+}
+
+impl From<frozen::Ends> for Ends {
+    fn from(frozen: frozen::Ends) -> Self {
+        Self { current: frozen.current.into(), former: frozen.former.map(Into::into) }
+    }
 }
 
 impl Ends {

@@ -22,7 +22,6 @@ use std::{
 
 use baton_fuse_proto::{convert, request::Node};
 use baton_fuse_sys::{
-    caller,
     device::Device,
     inodes, mount,
     pool::{Pool, Watched},
@@ -43,7 +42,6 @@ use crate::inode::{Permissions, blank};
 pub const DOOR: Ino = Ino(u64::MAX - 1);
 const PEEK: &str = ".peek";
 /// The name of the threads whose renames are for the kernel alone.
-const EXCHANGER: &str = "baton-exchange";
 const HANDLE: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub struct Door {
@@ -59,6 +57,8 @@ pub struct Door {
     /// These ask for attributes. Recalls wait for those that end lifetimes, which wait for no lock.
     fetchers: Pool,
     enders: Pool,
+    /// These drop absences, and may then wait for the directory's lock. The limit on absences bounds them.
+    droppers: Pool,
     way: Arc<Mutex<Way>>,
     /// It has been asked for since it was last let go of, and again since the last look at that.
     is_wanted: Cell<bool>,
@@ -109,9 +109,10 @@ impl Door {
         let name = name_of(number);
         let peekers = Pool::new("fuse-peek", device.clone());
         let walkers = Pool::new("fuse-walk", device.clone());
-        let exchangers = Pool::new(EXCHANGER, device.clone());
+        let exchangers = Pool::new("baton-exchange", device.clone());
         let [fetchers, enders] = ["fuse-fetch", "fuse-end"]
             .map(|name| Pool::at_most(errands::THREADS_MAX, name, device.clone()));
+        let droppers = Pool::at_most(usize::MAX, "fuse-absent", device.clone());
         let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
         let (way, is_wanted, is_in_use) = Default::default();
         Self {
@@ -124,6 +125,7 @@ impl Door {
             exchangers,
             fetchers,
             enders,
+            droppers,
             way,
             is_wanted,
             is_in_use,
@@ -190,6 +192,7 @@ impl Door {
             &self.exchangers,
             &self.fetchers,
             &self.enders,
+            &self.droppers,
         ]
         .into_iter()
         .any(Pool::is_busy)
@@ -237,7 +240,8 @@ impl Door {
         async move { seen.await.ok() }
     }
 
-    /// Ends once a request of our own has been through the kernel's queue. It waits for no file.
+    /// Ends once a request of our own has been through the kernel's queue. It waits for no file. All earlier lookups,
+    /// releases, reads of pages and write-backs have then been begun. Other calls may still be waiting for their turn.
     pub fn pass_queue(&self) -> impl Future<Output = Option<Seen>> + 'static {
         self.run(&self.peekers, |held, _| held.look_up(Ino::default(), ""))
     }
@@ -356,11 +360,6 @@ impl Door {
 
     pub fn renamed_by(&self, thread: u32) -> Option<Node> {
         lock(&self.way).exchangers.get(&thread).copied()
-    }
-
-    /// It goes by the thread's name, since that may be left over from a daemon that has crashed.
-    pub fn is_exchanger(thread: u32) -> bool {
-        caller::is_named(thread, EXCHANGER)
     }
 
     /// Looks for a hidden name in the directory at `path`, which takes a share of its lock. True if that

@@ -226,11 +226,12 @@ impl Caches {
     }
 
     /// A daemon that has crashed had answered this thread. Nobody knows which names it gave lifetimes to, so
-    /// no walk passes through their directory until those are over.
-    pub fn outwait_late_caller(self: &Rc<Self>, thread: u32, dir: Node) {
+    /// no walk passes through their directory until those are over. It may have been any of the lasting `absences` there.
+    pub fn outwait_late_caller(self: &Rc<Self>, thread: u32, dir: Node, absences: &[(Node, Name)]) {
         self.enter_reply(thread, Some(dir));
         let mut in_hand = self.in_hand.borrow_mut();
-        in_hand.give(thread, Gifts { length: WINDOW, ..Gifts::default() }, self.host.now());
+        let names = absences.iter().filter(|it| it.0 == dir).map(|it| (it.clone(), true)).collect();
+        in_hand.give(thread, Gifts { names, length: WINDOW, ..Gifts::default() }, self.host.now());
         let (caches, ticket) = (self.clone(), Ticket(thread, in_hand.issued));
         self.names.borrow_mut().close(dir);
         self.host.spawn(async move {
@@ -314,17 +315,20 @@ impl Caches {
         ended.inspect(|(end, _)| self.take_back_beyond(*end));
     }
 
-    /// That is the lasting absences, and the lifetimes which may have begun late.
+    /// That is lasting absences, and the lifetimes which may have begun late.
     fn take_back_beyond(self: &Rc<Self>, end: Time) {
         for reply in self.in_hand.borrow_mut().replies.values_mut() {
             self.prolong(reply, Duration::ZERO);
         }
         let batches: Vec<(Node, Batch)> = (self.names.borrow_mut().directories.iter_mut())
-            .map(|(dir, it)| {
-                (*dir, it.leases.extract_if(|_, it| it.end() > end || it.is_lasting()).collect())
+            .filter_map(|(dir, it)| {
+                let batch: Batch =
+                    it.leases.extract_if(|_, it| it.is_lasting || it.end() > end).collect();
+                // An eviction that is under way may have some too.
+                (!batch.is_empty() || it.evictions > 0).then_some((*dir, batch))
             })
             .collect();
-        for (dir, batch) in batches.into_iter().filter(|(_, batch)| !batch.is_empty()) {
+        for (dir, batch) in batches {
             self.evict(dir, batch);
             self.bar(dir);
         }

@@ -98,6 +98,10 @@ impl Assembler {
         self.with_operand(0x77, to, bits as i32)
     }
 
+    pub fn shift_right_by(&mut self, to: Register, bits: Register) -> &mut Self {
+        self.with_operand(0x77, to, bits)
+    }
+
     /// Sets a register to the address of a place on the stack.
     pub fn point(&mut self, to: Register, place: i16) -> &mut Self {
         self.set(to, Stack).add(to, i32::from(place))

@@ -10,7 +10,10 @@ use std::{
 };
 
 use super::{Event, FORK, HEADERS, KIND, PARENT, PROCESS, THREAD, set_option};
-use crate::bpf::{Assembler, Helper, Map, MapKind, Program, ProgramKind, Register::*, Test::*};
+use crate::bpf::{
+    Assembler, Btf, Field, Helper, LICENCE, Map, MapKind, Program, ProgramKind, Register::*,
+    Test::*,
+};
 
 /// With this many unread, the filter drops the report, which leaves the birth unwitnessed.
 const UNREAD_MAX: u32 = 16_384;
@@ -18,11 +21,16 @@ const UNREAD_MAX: u32 = 16_384;
 pub struct Creators(Map<Event, u32>);
 
 impl Creators {
-    /// Replaces the socket's filter with one that admits the same reports. It needs `CAP_BPF` and
-    /// Linux 6.10, before which a filter cannot ask for its process.
+    /// Replaces the socket's filter with one that admits the same reports. It needs `CAP_BPF`.
+    ///
+    /// Before Linux 6.10 a filter cannot ask for its process. It reads that from its task instead, which
+    /// needs `CAP_PERFMON` and BTF too.
     pub fn attach(socket: &OwnedFd) -> io::Result<Self> {
         let map = Map::create(MapKind::GrowingHash, UNREAD_MAX)?;
-        let program = Program::load(ProgramKind::SocketFilter, filter(&map), c"")?;
+        let load =
+            |process| Program::load(ProgramKind::SocketFilter, filter(&map, process), LICENCE);
+        let program = load(None)
+            .or_else(|_| load(Some(Btf::of_kernel_with("fuse")?.field("task_struct.tgid")?)))?;
         // SAFETY: the value holds no address.
         unsafe { set_option(socket, libc::SO_ATTACH_BPF, &program.0.as_raw_fd()) }?;
         Ok(Self(map))
@@ -34,10 +42,11 @@ impl Creators {
     }
 }
 
-fn filter(map: &Map<Event, u32>) -> Assembler {
-    // The event is copied to the top of the stack, and the creator goes beneath it.
+/// `process` is where a task has its process's id, if the filter is not to ask for that.
+fn filter(map: &Map<Event, u32>, process: Option<Field>) -> Assembler {
+    // The event is copied to the stack, below the word that a fetch uses, and the creator goes beneath it.
     let size = size_of::<Event>() as i16;
-    let (event, creator) = (-size, -size - 4);
+    let (event, creator) = (-8 - size, -8 - size - 4);
     let word = |word: usize| (Stack, event + 4 * (word - HEADERS) as i16);
     let mut code = Assembler::default();
     let [admit, refuse] = code.labels();
@@ -45,7 +54,10 @@ fn filter(map: &Map<Event, u32>) -> Assembler {
     code.call(Helper::LoadPacketBytes).jump_if(R0, IsNot, 0, refuse);
     code.load(R1, word(KIND), 4).jump_if(R1, IsNot, FORK as i32, refuse);
     code.load(R1, word(THREAD), 4).load(R2, word(PROCESS), 4).jump_if(R1, IsNot, R2, refuse);
-    code.call(Helper::CurrentPidTgid).shift_right(R0, 32);
+    match process {
+        None => code.call(Helper::CurrentPidTgid).shift_right(R0, 32),
+        Some(process) => code.call(Helper::CurrentTask).fetch(R0, R0, &[process]),
+    };
     code.load(R1, word(PARENT), 4).jump_if(R0, Is, R1, admit);
     code.store((Stack, creator), R0, 4).put(map, event, creator).jump_if(R0, IsNot, 0, refuse);
     code.here(admit).exit(i32::MAX);

@@ -1,8 +1,11 @@
-//! Whether pages that programs can store into count against a memory limit of cgroup v1.
+//! Whether pages that programs can store into count against a memory limit of cgroup v1 that is near.
 //!
 //! A flusher that sleeps on a barrier starts no other write-back. That makes most programs wait at worst.
 //! But reclaim under such a limit waits only for pages that are being written back, and kills a job whose
 //! memory is full of any others. A page counts against the group of the thread that had it read.
+//!
+//! A limit is *near* once those pages, and whatever else cannot be reclaimed, take half of it. The other half is for
+//! what the job may take while the daemon is stopped, and so can neither lift a barrier nor do the flusher's work.
 
 use std::{
     cell::{Cell, RefCell},
@@ -75,13 +78,13 @@ impl Limits {
         }));
     }
 
-    /// Whether [`Self::may_apply`] last found one, or a group that it could not read.
+    /// Whether [`Self::may_be_near`] last found one, or a group that it could not read.
     pub fn was_found(&self) -> bool {
         self.was_found.get()
     }
 
     /// True also if we cannot tell.
-    pub async fn may_apply(&self, host: &Host) -> bool {
+    pub async fn may_be_near(&self, host: &Host, storable: usize) -> bool {
         let (now, lookups) = (host.now(), self.lookups.get());
         if let Some((_, verdict)) = self.verdict.get().filter(|(at, _)| now - *at < TRUSTED_FOR) {
             return verdict;
@@ -92,7 +95,8 @@ impl Limits {
         let survey = self.looker.run(move |_| {
             let mut groups = groups.lock().unwrap_or_else(PoisonError::into_inner);
             groups.retain(|group| !group.as_deref().is_some_and(has_gone));
-            groups.iter().any(|it| it.as_deref().and_then(limit_of).is_none_or(|it| it < NO_LIMIT))
+            let has_room = |group: &Path| has_room(Path::new(HIERARCHY), group, storable as u64);
+            groups.iter().any(|it| it.as_deref().and_then(has_room) != Some(true))
         });
         let found = host.timeout(TRUSTED_FOR, survey).await.ok().flatten();
         found.inspect(|found| self.was_found.set(*found));
@@ -118,10 +122,30 @@ fn has_gone(group: &Path) -> bool {
         && fs::metadata(group).is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }
 
-/// The least of its own and its ancestors'.
-fn limit_of(group: &Path) -> Option<u64> {
-    let counts = fs::read_to_string(group.join("memory.stat")).ok()?;
-    counts.lines().find_map(|line| line.strip_prefix("hierarchical_memory_limit "))?.parse().ok()
+/// Whether no limit is near, of the group's own or of its ancestors'. `None` if we cannot tell.
+fn has_room(top: &Path, group: &Path, storable: u64) -> Option<bool> {
+    let read = |file| fs::read_to_string(group.join(file)).ok();
+    let number = |file| read(file)?.trim().parse::<u64>().ok();
+    let counts = read("memory.stat")?;
+    let count = |name| {
+        counts.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(' ')?.parse::<u64>().ok())
+    };
+    // The least of its own and its ancestors'.
+    let limit = count("hierarchical_memory_limit")?;
+    if limit >= NO_LIMIT {
+        return Some(true);
+    }
+    let cache = count("total_inactive_file")? + count("total_active_file")?;
+    let taken =
+        number("memory.usage_in_bytes")?.saturating_sub(cache) + count("total_swap").unwrap_or(0);
+    if taken + storable > limit / 2 {
+        Some(false)
+    } else if group == top {
+        // In a container the limit may be that of an ancestor whose other members we cannot see.
+        (number("memory.limit_in_bytes")? == limit).then_some(true)
+    } else {
+        has_room(top, group.parent()?, storable)
+    }
 }
 
 #[cfg(test)]
@@ -133,5 +157,26 @@ mod tests {
         let group = memory_group("5:cpu:/a\n4:pids,memory:/job:1\n0::/b\n");
         assert_eq!(group, Some(Path::new(HIERARCHY).join("job:1")));
         assert_eq!(memory_group("1:name=memory:/a\n0::/memory\n"), None);
+    }
+
+    #[test]
+    fn a_limit_is_near_by_what_all_its_members_cannot_give_back() {
+        let top = tempfile::tempdir().unwrap();
+        let (top, job) = (top.path(), top.path().join("job"));
+        let show = |group: &Path, own_limit: u64, usage: u64, cache: u64| {
+            let counts = format!(
+                "hierarchical_memory_limit 1000\ntotal_inactive_file {cache}\ntotal_active_file 0\n"
+            );
+            fs::create_dir_all(group).unwrap();
+            fs::write(group.join("memory.stat"), counts).unwrap();
+            fs::write(group.join("memory.limit_in_bytes"), format!("{own_limit}\n")).unwrap();
+            fs::write(group.join("memory.usage_in_bytes"), format!("{usage}\n")).unwrap();
+        };
+        show(&job, NO_LIMIT, 900, 800);
+        show(top, 1000, 1000, 800);
+        let answers = [300, 301, 401].map(|storable| has_room(top, &job, storable));
+        assert_eq!(answers, [Some(true), Some(false), Some(false)]);
+        show(top, NO_LIMIT, 1000, 800);
+        assert_eq!(has_room(top, &job, 300), None);
     }
 }

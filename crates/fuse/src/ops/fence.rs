@@ -90,7 +90,11 @@ impl Filesystem {
         let serving = pin!(self.dispatch(request, op));
         let Some(author) = author else { return serving.await };
         let outcome = match self.admit(request, author).await {
-            Ok(session) => self.client.only_in(session, serving).await,
+            Ok(session) => {
+                // The kernel names nobody in a write-back.
+                let user = (!matches!(author, Author::Mapping(_))).then_some(request.caller.uid);
+                self.client.only_in(session, pin!(self.client.on_behalf_of(user, serving))).await
+            }
             Err(error) => Err(error),
         };
         if let (Author::Mapping(_), Err(cause)) = (author, outcome) {
@@ -108,7 +112,9 @@ impl Filesystem {
         request: &Request,
         change: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        self.client.only_in(self.admit(request, Author::Caller).await?, pin!(change)).await
+        let change = pin!(change);
+        let change = pin!(self.client.on_behalf_of(Some(request.caller.uid), change));
+        self.client.only_in(self.admit(request, Author::Caller).await?, change).await
     }
 
     /// For a read-only node. Handles are let through: one that can write is older than that setting, and
@@ -160,15 +166,13 @@ impl Filesystem {
         self.client.fenced_handles(ino).iter().any(reads)
     }
 
-    /// Tells the ledger, so that a crash revives none after the lost lock's own handle has been closed.
-    pub(super) fn mark_fenced_handles(&self) {
-        for (handle, file) in self.files.borrow_mut().iter_mut() {
-            if !file.is_fenced
-                && let Some(ino) = self.client.ino_of(Handle(*handle))
-                && self.client.fenced_handles(ino).contains(&Handle(*handle))
+    /// Tells the ledger, so that a crash revives none. It must know before any program does.
+    pub fn mark_fenced_handles(&self, ino: Ino) {
+        for Handle(handle) in self.client.fenced_handles(ino) {
+            if let Some(file) = self.files.borrow_mut().get_mut(&handle)
+                && !std::mem::replace(&mut file.is_fenced, true)
             {
-                file.is_fenced = true;
-                self.caches.enter_handle(*handle, ino, *file, true);
+                self.caches.enter_handle(handle, ino, *file, true);
             }
         }
     }

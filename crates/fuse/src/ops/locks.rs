@@ -3,10 +3,11 @@
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 use baton_client::{Handle, Stake};
+use baton_fuse_coherence::Inode;
 use baton_fuse_proto::{abi, convert, request::Request};
 use baton_host::Signal;
 use baton_wire::{
-    Errno,
+    Errno, Ino,
     fs::{Lock, LockFamily, LockMode},
     timing::PATIENCE,
 };
@@ -86,6 +87,11 @@ impl Filesystem {
             }
             let accept = async || {
                 let Some(claim) = claim else { return Ok(()) };
+                // A mapping asks for nothing, so this fetches what another node is buffering, as a read would.
+                let is_unowned = |it: &mut Inode| it.is_paged && !it.owns_pages();
+                if self.caches.with_inode(request.ino, is_unowned) == Some(true) {
+                    self.client.stat_for_read(request.ino).await?;
+                }
                 // The lock's last holder need not have synced or closed the file.
                 self.refresh(request.ino).await?;
                 self.holders.note(claim)
@@ -108,6 +114,8 @@ impl Filesystem {
         let outcome = locking.await;
         self.lock_waiters.borrow_mut().remove(&request.unique);
         self.lock_ranges.borrow_mut().remove(&request.unique);
+        // A request that has failed may have left a claim.
+        self.client.review_later(request.ino);
         outcome?;
         if lock.mode != LockMode::Unlock {
             self.caches.raise_stake(request.ino, Stake::Locks);
@@ -127,14 +135,14 @@ impl Filesystem {
     }
 
     /// A process's locks move between its handles, so the new one is marked before the old is cleared.
-    pub(super) fn review_locked_handles(&self) {
-        let locked = self.client.locked_handles();
-        locked.iter().for_each(|handle| self.mark_locked(handle.0, true));
-        let files = self.files.borrow();
-        let marked = files.iter().filter(|(_, file)| file.has_locked).map(|(handle, _)| *handle);
-        let unlocked: Vec<_> = marked.filter(|handle| !locked.contains(&Handle(*handle))).collect();
-        drop(files);
-        unlocked.into_iter().for_each(|handle| self.mark_locked(handle, false));
+    pub(super) fn review_locked_handles(&self, ino: Ino) {
+        let is_locked = |handle: &Handle| {
+            self.client.has_locked_through(*handle) || self.client.lost_locks().contains_key(handle)
+        };
+        let (locked, unlocked): (Vec<_>, Vec<_>) =
+            self.client.handles_of(ino).into_iter().partition(is_locked);
+        locked.into_iter().for_each(|handle| self.mark_locked(handle.0, true));
+        unlocked.into_iter().for_each(|handle| self.mark_locked(handle.0, false));
     }
 
     /// A request that the last daemon had queued keeps the range that it was queued with.

@@ -20,6 +20,10 @@ const COPIED_APART: usize = 256 * 1024;
 /// The same while [`MANY_READS`] are unanswered, when a copier is usually awake already.
 const COPIED_APART_WHEN_BUSY: usize = 32 * 1024;
 const MANY_READS: usize = 4;
+/// Fewer tiles than this are served as quickly without a copier, for a quarter less of our CPU
+/// (journal/measurements/what-a-byte-costs.md).
+const MANY_TILES: usize = 9;
+const TILE_MAX: usize = 64 * 1024;
 
 impl Filesystem {
     pub(super) async fn read(self: &Rc<Self>, request: &Request, args: &abi::IoIn) -> Result {
@@ -43,7 +47,8 @@ impl Filesystem {
         self.activity.borrow_mut().bytes_read += len as u64;
         // That, and a short read into the page cache, must land before anything else happens here.
         let may_lag = if is_paged { len == args.size as usize } else { !may_fill_mapping };
-        let is_busy = self.page_reads.count() >= MANY_READS;
+        let is_busy =
+            self.page_reads.count() >= if len > TILE_MAX { MANY_READS } else { MANY_TILES };
         let is_large = len >= if is_busy { COPIED_APART_WHEN_BUSY } else { COPIED_APART };
         // The read is no longer held, so nobody would wait for a sleeper that has a tail behind it.
         let may_follow_tail =
@@ -90,7 +95,7 @@ impl Filesystem {
             self.catch_up_for_pages(ino, &pages).await;
             let (mut claim, mut _filling) = (None, None);
             if self.caches.needs_twins(ino) {
-                _filling = Some(Box::pin(self.cover_pages(ino, &pages)).await);
+                _filling = Some(Box::pin(self.cover_pages(ino, &pages)).await?);
                 claim = Box::pin(self.claim_pages(ino, &pages, restarts)).await?;
             }
             // It may have to wait for another node's write token.

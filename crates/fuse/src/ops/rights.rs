@@ -3,6 +3,7 @@
 //! The kernel checks a change before it asks for it, and another node's `chmod` can come in between. So each
 //! is judged here too, and made only [if those permissions still hold](baton_wire::premise).
 
+use baton_client::Client;
 use baton_fuse_coherence::STEP_LIMIT;
 use baton_fuse_proto::request::Request;
 use baton_fuse_sys::caller::{self, Capability, is_in_group};
@@ -26,7 +27,7 @@ const TAG_GROUP: u16 = 8;
 
 /// What a change needs leave for.
 #[derive(Clone, Copy)]
-pub(super) enum Act<'a> {
+pub enum Act<'a> {
     Write(Ino),
     /// Setting both times to the present.
     Touch(Ino),
@@ -35,22 +36,43 @@ pub(super) enum Act<'a> {
     ChangeName(Ino, &'a Name),
 }
 
-impl Filesystem {
+/// What a request's own ids, and `/proc`, say of an act.
+pub struct Finding {
+    pub attr: Attr,
+    /// As [`verdict`].
+    pub verdict: Option<bool>,
+    /// By that, or by a capability.
+    pub is_allowed: bool,
+}
+
+/// The checks that every writable mount makes. They differ in how far they can trust their kernels.
+pub trait Rights {
+    fn client(&self) -> &Client;
+
+    /// Fails unless the act may go ahead. If it is not allowed, its caller is one that `/proc` does not show,
+    /// whose groups and capabilities only the kernel knows.
+    fn weigh(&self, request: &Request, act: Act<'_>, found: &Finding, is_first: bool) -> Result;
+
+    /// Whether a `SETATTR` that sets nothing is surely a `chown`.
+    async fn is_in_chown(&self, request: &Request) -> bool;
+
     /// Makes the change if the caller may, by the permissions at the instant when it is made.
-    pub(super) async fn if_allowed<T, F: Future<Output = Result<T>>>(
+    async fn if_allowed<T, F: Future<Output = Result<T>>>(
         &self,
         request: &Request,
         acts: &[Act<'_>],
         change: impl Fn() -> F,
     ) -> Result<T> {
-        let (give_up, mut is_first) = (self.host().now() + PATIENCE, true);
+        let (give_up, mut is_first) = (self.client().rpc().host().now() + PATIENCE, true);
         loop {
             let mut premises = Vec::new();
             for act in acts {
                 premises.push(Box::pin(self.allow(request, *act, is_first)).await?);
             }
-            match self.client.provided(premises, Box::pin(change())).await {
-                Err(premise::OUTDATED) if is_first || self.host().now() < give_up => {
+            match self.client().provided(premises, Box::pin(change())).await {
+                Err(premise::OUTDATED)
+                    if is_first || self.client().rpc().host().now() < give_up =>
+                {
                     is_first = false
                 }
                 Err(premise::OUTDATED) => {
@@ -62,34 +84,14 @@ impl Filesystem {
         }
     }
 
-    /// Wait for this before answering a `GETATTR` whose permissions the kernel may not have. It checks a call
-    /// against its inode, whereas a `stat` is shown the reply.
-    pub(super) async fn bring_permissions(&self, request: &Request) -> Result {
-        if self.caches.push_permissions(request.node, STEP_LIMIT).await
-            || self.stack_of(request).await.is_some_and(|it| !it.checks_permission())
-            || self.caches.push_permissions(request.node, PATIENCE).await
-        {
-            return Ok(());
-        }
-        tracing::warn!(ino = %request.ino, "EIO: the kernel could not be given the new permissions");
-        Err(Errno::IO)
-    }
-
-    /// Of a caller that `/proc` does not show, only the kernel knows the groups and capabilities. Its verdict
-    /// stands at `is_first`, unless that looks wrong, or it had other permissions. `ESTALE` has it check again.
-    pub(super) async fn allow(
-        &self,
-        request: &Request,
-        act: Act<'_>,
-        is_first: bool,
-    ) -> Result<Premise> {
+    async fn allow(&self, request: &Request, act: Act<'_>, is_first: bool) -> Result<Premise> {
         let (ino, wanted) = match act {
             Act::Write(ino) | Act::Touch(ino) => (ino, WRITE),
             Act::AddName(dir) | Act::ChangeName(dir, _) => (dir, WRITE | SEARCH),
         };
-        let attr = match self.client.cached_permissions(ino).filter(|_| is_first) {
+        let attr = match self.client().cached_permissions(ino).filter(|_| is_first) {
             Some(attr) => attr,
-            None => self.client.stat(ino).await?,
+            None => self.client().stat(ino).await?,
         };
         let (mut premise, list) = (Premise::of(&attr), self.list_for(request, &attr).await?);
         let (uid, has) = (request.caller.uid, |it| caller::is_capable(request, it, &attr));
@@ -101,19 +103,7 @@ impl Filesystem {
         if !is_allowed && caller::is_visible(request) {
             return Err(Errno::ACCES);
         }
-        // A call through a descriptor has no second try.
-        let is_likely = verdict.is_none() || uid == 0 || matches!(act, Act::Write(_));
-        // The kernel checks that against the owner that it last heard of, and never tries it again.
-        if !is_allowed && !is_likely && matches!(act, Act::Touch(_)) {
-            return Err(Errno::ACCES);
-        }
-        let is_outdated = matches!(act, Act::AddName(_) | Act::ChangeName(..))
-            && self.caches.take_outdated_check(ino)
-            && !self.refusals.has_refused(request);
-        let is_as_judged = is_first && !is_outdated && self.caches.has_permissions_of(&attr);
-        if !(is_allowed || is_as_judged && (is_likely || self.refusals.has_refused(request))) {
-            return Err(Errno::STALE);
-        }
+        self.weigh(request, act, &Finding { attr, verdict, is_allowed }, is_first)?;
         if let Act::ChangeName(_, name) = act
             && u32::from(attr.mode) & libc::S_ISVTX != 0
             && uid != attr.uid
@@ -136,9 +126,63 @@ impl Filesystem {
         if uid == 0 {
             return Ok(None);
         }
-        let victim = self.client.lookup(dir, name).await?;
+        let victim = self.client().lookup(dir, name).await?;
         let victim = victim.filter(|it| caller::is_capable(request, Capability::ActAsOwner, it));
         Ok(Some(victim.map_or(uid, |it| it.uid)))
+    }
+
+    /// The access control list, which has no say over the owner.
+    async fn list_for(&self, request: &Request, attr: &Attr) -> Result<Option<Bytes>> {
+        if request.caller.uid == attr.uid || !attr.has_xattrs {
+            return Ok(None);
+        }
+        Ok(premise::access_list(&self.client().xattrs_for_access(attr.ino).await?).cloned())
+    }
+}
+
+impl Rights for Filesystem {
+    fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The kernel's verdict stands at `is_first`, unless that looks wrong, or it had other permissions. `ESTALE` has
+    /// it check again.
+    fn weigh(&self, request: &Request, act: Act<'_>, found: &Finding, is_first: bool) -> Result {
+        let Finding { attr, verdict, is_allowed } = *found;
+        let (ino, uid) = (attr.ino, request.caller.uid);
+        // A call through a descriptor has no second try.
+        let is_likely = verdict.is_none() || uid == 0 || matches!(act, Act::Write(_));
+        // The kernel checks that against the owner that it last heard of, and never tries it again.
+        if !is_allowed && !is_likely && matches!(act, Act::Touch(_)) {
+            return Err(Errno::ACCES);
+        }
+        let is_outdated = matches!(act, Act::AddName(_) | Act::ChangeName(..))
+            && self.caches.take_outdated_check(ino)
+            && !self.refusals.has_refused(request);
+        let is_as_judged = is_first && !is_outdated && self.caches.has_permissions_of(&attr);
+        if !(is_allowed || is_as_judged && (is_likely || self.refusals.has_refused(request))) {
+            return Err(Errno::STALE);
+        }
+        Ok(())
+    }
+
+    async fn is_in_chown(&self, request: &Request) -> bool {
+        self.stack_of(request).await.is_some_and(|it| it.is_in_chown())
+    }
+}
+
+impl Filesystem {
+    /// Wait for this before answering a `GETATTR` whose permissions the kernel may not have. It checks a call
+    /// against its inode, whereas a `stat` is shown the reply.
+    pub(super) async fn bring_permissions(&self, request: &Request) -> Result {
+        if self.caches.push_permissions(request.node, STEP_LIMIT).await
+            || self.stack_of(request).await.is_some_and(|it| !it.checks_permission())
+            || self.caches.push_permissions(request.node, PATIENCE).await
+        {
+            return Ok(());
+        }
+        tracing::warn!(ino = %request.ino, "EIO: the kernel could not be given the new permissions");
+        Err(Errno::IO)
     }
 
     /// As [`verdict`].
@@ -149,14 +193,6 @@ impl Filesystem {
         wanted: u16,
     ) -> Result<Option<bool>> {
         Ok(verdict(request, attr, self.list_for(request, attr).await?.as_ref(), wanted))
-    }
-
-    /// The access control list, which has no say over the owner.
-    async fn list_for(&self, request: &Request, attr: &Attr) -> Result<Option<Bytes>> {
-        if request.caller.uid == attr.uid || !attr.has_xattrs {
-            return Ok(None);
-        }
-        Ok(premise::access_list(&self.client.xattrs(attr.ino).await?).cloned())
     }
 }
 

@@ -12,7 +12,11 @@ use baton_wire::{
 };
 use futures::FutureExt;
 
-use super::{Filesystem, Result, owner::loses_set_group, rights::Act};
+use super::{
+    Filesystem, Result,
+    owner::loses_set_group,
+    rights::{Act, Rights},
+};
 
 impl Filesystem {
     /// Serves a `SETATTR` that has a size.

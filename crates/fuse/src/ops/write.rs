@@ -6,6 +6,7 @@ use baton_client::{Handle, Hold, Stake};
 use baton_fuse_coherence::{Inode, Need, OpenFile, Shield};
 use baton_fuse_proto::{
     abi::{self, flag},
+    convert,
     request::Request,
 };
 use baton_fuse_sys::{call, caller};
@@ -34,6 +35,13 @@ impl Filesystem {
         let earlier = self.caches.with_inode(ino, |inode| inode.late()).flatten();
         let args = &abi::IoIn { size: self.part_in_file(request, args), ..*args };
         let outcome = self.write_piece(request, args, data.slice(..args.size as usize)).await;
+        // Earlier pieces have left their settling to this one, and the call now returns their count.
+        if matches!(outcome, Err(Errno::DQUOT | Errno::NOSPC))
+            && self.client.is_unsettled(ino)
+            && (self.client.has_appender_elsewhere(ino) || self.client.is_mapped_elsewhere(ino))
+        {
+            let _fails_anyway = Box::pin(self.client.sync_own(Handle(args.handle))).await;
+        }
         if outcome.is_err()
             && self.files.borrow().get(&args.handle).is_some_and(|file| file.direct)
             && let Some(piece) = earlier.filter(|it| !it.drops().is_empty())
@@ -130,7 +138,9 @@ impl Filesystem {
                 shield = Box::pin(self.shield_readers(ino, args.offset + len, hold)).await.ok();
             }
             let ends = (args.offset + len, appended.unwrap_or(args.offset) + len);
-            self.caches.purge_for_write(ino, (wrong_from, wrong_len), ends).await?;
+            // The next append takes its offset from the kernel's size.
+            let needs_end = !self.client.is_append_overtaken(ino);
+            self.caches.purge_for_write(ino, (wrong_from, wrong_len), ends, needs_end).await?;
             let may_overshoot = match &shield {
                 Some(shield) => shield.overshoots,
                 None => ends.0 > ends.1 || !self.client.has_write_token_unasked(ino),
@@ -142,6 +152,10 @@ impl Filesystem {
         synced?;
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.
         self.caches.answering_write(ino, args.offset..args.offset + len, request.pid, shield);
+        if self.is_end_too_high(ino) {
+            let filesystem = self.clone();
+            self.host().spawn(async move { _ = filesystem.lower_end(ino).await });
+        }
         self.answer(request, &written)
     }
 
@@ -229,12 +243,7 @@ impl Filesystem {
     ) -> Result {
         let (handle, end) = (Handle(args.handle), args.offset.saturating_add(args.len));
         self.caches.with_inode(request.ino, Inode::locked_again);
-        let erases = match args.mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
-            0 => false,
-            libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => true,
-            _ => return Err(Errno::NOTSUP),
-        };
-        let grows = args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0;
+        let (erases, grows) = convert::allocation(args)?;
         let ino = request.ino;
         // Refreshes must not wait for this call, since it may wait for a yield, and that for a refresh.
         let freeze = grows.then(|| self.caches.freeze(ino));

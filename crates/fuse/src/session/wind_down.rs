@@ -4,8 +4,11 @@
 //! way can need a parked request: dropping a name waits for whoever has its directory locked. So
 //! when that is possible and the moment does not come, the requests that may be in the way are let
 //! through. Their programs go on until they come to one that is in nobody's, so the load dies down.
+//!
+//! A store into a mapping is no request, and between two daemons neither a barrier nor a lease would cover it. So once
+//! all else is quiet, a *last yield* takes the pages that have been filled again, while their programs' faults wait.
 
-use std::{io, time::Duration};
+use std::{io, ops::Range, time::Duration};
 
 use baton_fuse_coherence::DOOR;
 use baton_fuse_proto::{
@@ -23,19 +26,35 @@ use crate::{barrier::Barriers, deadline::Deadline, ops::Gatekeeper};
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// How long requests stay parked while one of our threads may be waiting for them.
 const PARKED_BRIEFLY: Duration = Duration::from_millis(20);
+/// The same for faults. One that is let through costs another last yield, and most purges go round them.
+const FAULTS_PARKED: Duration = Duration::from_millis(100);
 /// All are let through once no call has begun or ended for this long. We may be wrong about which are in the
 /// way of our threads, and one slow file must not stop all the others.
 const STUCK_BEHIND_HELPERS: Duration = Duration::from_secs(1);
 const STUCK: Duration = Duration::from_secs(3);
 /// The same while the calls under way are getting on.
 const PARKED_AT_MOST: Duration = Duration::from_secs(12);
+const STORABLE_PAGES: &str = "programs can still store into their mappings";
+
+/// A parked read of pages that can be stored into.
+pub(super) struct Fault {
+    pub message: Bytes,
+    pub ino: Ino,
+    pub pages: Range<u64>,
+}
 
 impl Session {
-    /// After `Ok`, and until the next await, the kernel has no lifetimes, every write is saved, and
-    /// only the [`Self::unanswered`] requests are open. The `limit` counts from when a purge last saved a store.
+    /// After `Ok`, and until the next await, the kernel has no lifetimes and no page to store into, every write is saved,
+    /// and only the [`Self::unanswered`] requests are open. The `limit` counts from when a purge last saved a store.
     pub async fn wind_down(&mut self, limit: Duration) -> io::Result<()> {
+        let outcome = self.come_to_rest(limit).await;
+        self.parked.splice(..0, self.faults.drain(..).map(|it| it.message));
+        outcome
+    }
+
+    async fn come_to_rest(&mut self, limit: Duration) -> io::Result<()> {
         let filesystem = self.server.filesystem.clone();
-        let (host, client) = (filesystem.host(), filesystem.client());
+        let (host, client, caches) = (filesystem.host(), filesystem.client(), filesystem.caches());
         let mut saved = filesystem.purged_stores.get();
         let mut deadline = Deadline::new(limit, host.now(), saved);
         let unmounted = |ended: io::Result<()>| ended.and(Err(io::Error::other("it is unmounted")));
@@ -52,25 +71,46 @@ impl Session {
             Either::Right(Either::Left(())) => filesystem.note_pages_yielded(),
             Either::Right(_) => return too_long("the kernel has not dropped its caches"),
         }
-        let [mut parked_at, mut sifted_at, mut moved_at] = [host.now(); 3];
-        let mut unfinished = 0;
+        let [mut parked_at, mut sifted_at, mut moved_at, mut needless_at] = [host.now(); 4];
+        let mut progress = (0, saved);
+        // One for each of the faults, so that purges go round their pages.
+        let mut held = Vec::new();
         self.server.take_from_gate(Some(0));
         tracing::debug!("the kernel caches nothing; new calls now wait");
         loop {
             if let Either::Left(ended) = race(self.read(true), host.sleep(LOOK_EVERY)).await {
                 return unmounted(ended);
             }
+            let new = self.faults[held.len()..].iter();
+            held.extend(new.map(|it| caches.hold_read(it.ino, it.pages.clone())));
             let Some(obstacle) = self.obstacle() else { return Ok(()) };
             if deadline.has_passed(host.now(), saved) {
                 return too_long(obstacle);
             }
-            let is_needed = filesystem.caches().has_helpers_at_work();
-            if std::mem::replace(&mut unfinished, self.server.unfinished.get()) != unfinished {
+            if obstacle == STORABLE_PAGES && !filesystem.is_in_last_yield() {
+                filesystem.start_last_yield();
+            }
+            let is_needed = caches.has_helpers_at_work() || filesystem.is_in_last_yield();
+            if !is_needed || filesystem.is_in_last_yield() {
+                needless_at = host.now();
+            }
+            let latest = (self.server.unfinished.get(), filesystem.purged_stores.get());
+            if std::mem::replace(&mut progress, latest) != latest {
                 moved_at = host.now();
             }
             let is_stuck =
                 host.now() - moved_at > if is_needed { STUCK_BEHIND_HELPERS } else { STUCK };
-            if is_stuck || host.now() - parked_at > PARKED_AT_MOST {
+            let is_overdue = is_stuck || host.now() - parked_at > PARKED_AT_MOST;
+            let is_sifting = is_needed && host.now() - sifted_at > PARKED_BRIEFLY;
+            // Nothing is gained by cutting a last yield short while it is getting on.
+            if is_stuck
+                || is_overdue && !filesystem.is_in_last_yield()
+                || is_sifting && host.now() - needless_at > FAULTS_PARKED
+            {
+                held.clear();
+                self.server.replay(self.faults.drain(..).map(|it| it.message).collect());
+            }
+            if is_overdue {
                 tracing::debug!(
                     obstacle,
                     calls = self.parked.len(),
@@ -79,7 +119,7 @@ impl Session {
                 self.server.replay(std::mem::take(&mut self.parked));
                 self.server.take_from_gate(Some(1));
                 [parked_at, moved_at] = [host.now(); 2];
-            } else if is_needed && host.now() - sifted_at > PARKED_BRIEFLY {
+            } else if is_sifting {
                 self.clear_the_way();
                 sifted_at = host.now();
             }
@@ -110,6 +150,8 @@ impl Session {
             Some("some calls have not finished")
         } else if filesystem.caches().has_helpers_at_work() {
             Some("the kernel is still busy")
+        } else if filesystem.caches().may_dirty_over(0) || filesystem.is_in_last_yield() {
+            Some(STORABLE_PAGES)
         } else {
             (!filesystem.barriers.dismiss()).then_some("the holder of barriers has not ended")
         }
@@ -133,6 +175,18 @@ impl Server {
         self.filesystem.gatekeeper.iter().for_each(|keeper| keeper.take_only(rounds));
     }
 
+    /// The pages that this request is to fill, if programs can store into them.
+    pub(super) fn storable_pages_of(
+        &self,
+        request: &Request,
+        op: &Op,
+    ) -> Option<(Ino, Range<u64>)> {
+        let (Op::Read(io), caches) = (op, self.filesystem.caches()) else { return None };
+        let ino = caches.ino_of(request.node);
+        (io.io_flags & flag::READ_LOCK_OWNER == 0 && caches.needs_twins(ino))
+            .then(|| (ino, io.offset..io.offset + u64::from(io.size)))
+    }
+
     /// Whether the caller may have a lock of the kernel's that one of our threads wants.
     fn may_be_in_the_way(&self, request: &Request, op: &Op) -> bool {
         let is_wanted = || self.filesystem.caches().may_want_locks_of(request.ino);
@@ -154,17 +208,21 @@ impl Server {
     /// of a stream's reads to be let through would never catch up with it.
     pub(super) fn cannot_wait(&self, request: &Request, op: &Op) -> bool {
         let is_purging = || self.filesystem.caches().is_purging();
+        let is_yielding = self.filesystem.is_in_last_yield();
         match op {
             _ if request.ino == DOOR || Barriers::is_for_us(request, op) => true,
             // A release must not be overtaken by the request with which we mark the queue's end.
             Op::Forget(_) | Op::Release { .. } => true,
             Op::Read(io) => {
+                let would_refill = is_yielding && self.storable_pages_of(request, op).is_some();
                 io.io_flags & flag::READ_LOCK_OWNER == 0
-                    && (is_purging() || self.filesystem.is_fetching_record())
+                    && (is_purging() && !would_refill || self.filesystem.is_fetching_record())
             }
             Op::Write(..) if self.filesystem.is_retrieval(request) => true,
             Op::Write(io, _) if self.filesystem.may_continue_a_call(request, io) => true,
-            Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 && is_purging(),
+            Op::Write(io, _) => {
+                io.io_flags & flag::WRITE_CACHE != 0 && (is_purging() || is_yielding)
+            }
             // Only this daemon knows how the create went.
             _ if self.filesystem.births.has(Ino(request.node.0)) => true,
             _ => caller::is_from_process(request, std::process::id()),

@@ -1,4 +1,4 @@
-//! Takes a deleted snapshot out of the kernel's caches, so that programs which are inside it read no more.
+//! Takes a deleted snapshot out of the kernel's caches, for mappings and `sendfile`, which check no attributes.
 //! A node that is out of touch takes them all out.
 
 use std::{cell::RefCell, sync::Arc, time::Duration};
@@ -48,7 +48,8 @@ pub async fn follow(reader: &Reader, server: &Server, device: Arc<Device>) {
     let Traffic { reads, purges } = &server.traffic;
     let (mut last_kept, mut due) = (None, Set::default());
     loop {
-        let _ = reader.host().timeout(LOOK_EVERY, reader.map().changed().wait()).await;
+        let pause = if server.is_out_of_touch() { LOOK_EVERY } else { server.trust_left() };
+        let _ = reader.host().timeout(pause.min(LOOK_EVERY), reader.map().changed().wait()).await;
         let kept = match server.is_out_of_touch() {
             true => Vec::new(),
             false => Vec::from_iter(reader.map().get().snapshots.keys().copied()),

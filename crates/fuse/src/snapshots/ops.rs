@@ -28,8 +28,8 @@ use super::{
     nodes::{Nodes, TOP},
 };
 
-/// Anything would be right, since a deleted snapshot is [purged](super::deletions).
-const LIFETIME: Duration = Duration::from_secs(3600);
+/// For a name within a snapshot. Every walk checks its directory's attributes, which [lapse](Server::trust_left).
+const NAME_LIFETIME: Duration = Duration::from_secs(3600);
 /// For the names of the snapshots themselves, which can be given again.
 const TOP_LIFETIME: Duration = Duration::ZERO;
 /// `.` and `..` have the cookies 1 and 2.
@@ -121,13 +121,28 @@ impl Server {
         nodes
     }
 
-    /// If so, any snapshot may have been deleted. A command's mount has no renewals to go by.
+    /// For how much longer the map's snapshots can be taken to exist, since a deletion returns only a window after
+    /// it was decided. The kernel's attributes last as long. It checks them before each read, and so needs no purge
+    /// from a daemon that may be stopped.
+    pub fn trust_left(&self) -> Duration {
+        let now = self.reader.host().now();
+        let end = self.reader.map().last_heard().map_or(now, |heard| heard + WINDOW);
+        end.max(now) - now
+    }
+
+    /// If so, any snapshot may have been deleted.
     pub fn is_out_of_touch(&self) -> bool {
-        let since = Time(self.reader.host().now().0.saturating_sub(WINDOW.as_nanos() as u64));
-        self.only.is_none() && !self.reader.map().has_heard_since(since)
+        self.trust_left().is_zero()
+    }
+
+    fn is_kept(&self, inode: Frozen) -> bool {
+        self.reader.map().get().snapshots.contains_key(&inode.snapshot)
     }
 
     async fn answer(&self, request: &Request, op: Op) -> Reply {
+        if matches!(op, Op::OpenDir | Op::Lookup(_)) {
+            crate::export::refuse_nfsd(request)?;
+        }
         match (op, request.node, self.only) {
             // From now on the kernel opens files without asking, and keeps their pages.
             (Op::Open(_) | Op::Flush(_), ..) => Err(Errno::NOSYS),
@@ -206,19 +221,19 @@ impl Server {
         if self.is_out_of_touch() {
             self.await_news().await?;
         }
-        let is_kept = self.reader.map().get().snapshots.contains_key(&inode.snapshot);
-        if is_kept { Ok(body) } else { Err(Errno::STALE) }
+        if self.is_kept(inode) { Ok(body) } else { Err(Errno::STALE) }
     }
 
     async fn read_for(&self, inode: Frozen, request: &Request, op: Op) -> Reply {
         let reader = &self.reader;
         match op {
             Op::GetAttr(_) => {
-                reply(&convert::attr_out(self.attr(inode, &reader.stat(inode).await?), LIFETIME))
+                let attr = self.attr(inode, &reader.stat(inode).await?);
+                reply(&convert::attr_out(attr, self.trust_left()))
             }
             Op::Lookup(name) => reply(&match reader.look_up(inode, &name).await? {
-                Some(attr) => self.entry(inode.with(attr.ino), &attr, LIFETIME),
-                None => convert::entry_out(0, Default::default(), LIFETIME, LIFETIME),
+                Some(attr) => self.entry(inode.with(attr.ino), &attr, NAME_LIFETIME),
+                None => convert::entry_out(0, Default::default(), NAME_LIFETIME, Duration::ZERO),
             }),
             Op::Read(io) => reader.read(inode, io.offset, io.size).await,
             Op::ReadLink => reader.read(inode, 0, libc::PATH_MAX as u32).await,
@@ -238,9 +253,7 @@ impl Server {
                 Ok(self.listing(dots.chain(rows), &io, plus))
             }
             Op::GetXattr { name, room } => {
-                let xattrs = reader.ask(inode, Part::Xattrs).await?.xattrs;
-                let (_, value) = xattrs.iter().find(|(it, _)| *it == name).ok_or(Errno::NODATA)?;
-                convert::within(value.to_vec(), room)
+                convert::xattr(&reader.ask(inode, Part::Xattrs).await?.xattrs, &name, room)
             }
             Op::ListXattr { room } => {
                 let xattrs = reader.ask(inode, Part::Xattrs).await?.xattrs;
@@ -254,10 +267,14 @@ impl Server {
     async fn look_up_snapshot(&self, name: &str) -> Reply {
         let root =
             Frozen::root_of(self.reader.map().get().snapshot_named(name).ok_or(Errno::NOENT)?);
-        reply(&self.entry(root, &self.reader.stat(root).await?, TOP_LIFETIME))
+        let attr = self.reader.stat(root).await?;
+        if !self.is_kept(root) {
+            return Err(Errno::STALE);
+        }
+        reply(&self.entry(root, &attr, TOP_LIFETIME))
     }
 
-    /// Waits for the next renewal, which brings the names that snapshots have now.
+    /// Waits for the council's next word, which brings the names that snapshots have now.
     async fn await_news(&self) -> Result<(), Errno> {
         let (host, began) = (self.reader.host(), self.reader.host().now());
         while !self.reader.map().has_heard_since(began) {
@@ -303,7 +320,7 @@ impl Server {
             }
             if plus {
                 let entry =
-                    row.inode.zip(row.attr).map(|(it, attr)| self.entry(it, &attr, LIFETIME));
+                    row.inode.zip(row.attr).map(|(it, attr)| self.entry(it, &attr, NAME_LIFETIME));
                 bytes.extend_from_slice(entry.unwrap_or_default().as_bytes());
             }
             let ino = row.inode.map_or(TOP.0, |it| self.shown_number(it));
@@ -314,7 +331,7 @@ impl Server {
 
     fn entry(&self, inode: Frozen, attr: &Attr, name_lifetime: Duration) -> abi::EntryOut {
         let node = self.nodes.borrow_mut().count_lookup(inode);
-        convert::entry_out(node.0, self.attr(inode, attr), name_lifetime, LIFETIME)
+        convert::entry_out(node.0, self.attr(inode, attr), name_lifetime, self.trust_left())
     }
 
     fn attr(&self, inode: Frozen, attr: &Attr) -> abi::Attr {

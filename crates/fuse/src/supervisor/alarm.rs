@@ -3,8 +3,9 @@
 //! It has real-time priority, and the kernel's own timers wake it with `SIGCONT`, which also ends a stop.
 //! They count the time of a suspend, so after one they are due before any program has been thawed.
 
-use std::{io, mem, ptr, time::Duration};
+use std::{io, mem, ptr, sync::atomic::Ordering::SeqCst, time::Duration};
 
+use baton_fuse_coherence::shared::table::Table;
 use baton_fuse_sys::aside::set_policy;
 use baton_host::Time;
 use rustix::process::Signal;
@@ -19,11 +20,13 @@ pub struct Alarm {
     timers: Vec<(libc::timer_t, Duration)>,
     signals: libc::sigset_t,
     is_orphan: bool,
+    /// The daemon, and its mount thread.
+    parent: [libc::pid_t; 2],
 }
 
 impl Alarm {
     /// Call it before starting any thread, since those must inherit the mask and the priority.
-    pub fn new(daemon: u64) -> io::Result<Self> {
+    pub fn new(table: &Table) -> io::Result<Self> {
         // SAFETY: a signal set is valid when zeroed, and the calls only touch it.
         let signals = unsafe {
             let mut signals = mem::zeroed();
@@ -33,13 +36,14 @@ impl Alarm {
             signals
         };
         rustix::process::set_parent_process_death_signal(Some(Signal::USR1))?;
-        let is_orphan = u64::from(std::os::unix::process::parent_id()) != daemon;
+        let parent = [&table.daemon, &table.mount_thread].map(|it| it.load(SeqCst) as libc::pid_t);
+        let is_orphan = std::os::unix::process::parent_id() != parent[0] as u32;
         if !set_policy(0, libc::SCHED_FIFO, REAL_TIME_PRIORITY) {
             let error = io::Error::last_os_error();
             tracing::debug!(%error, "the supervisor keeps the daemon's priority");
         }
         let timers = DELAYS.iter().map(|delay| Ok((new_timer()?, Duration::from_millis(*delay))));
-        Ok(Self { timers: timers.collect::<io::Result<_>>()?, signals, is_orphan })
+        Ok(Self { timers: timers.collect::<io::Result<_>>()?, signals, is_orphan, parent })
     }
 
     pub fn set(&self, due: Time) {
@@ -61,7 +65,16 @@ impl Alarm {
     pub fn wait(&self) -> bool {
         // SAFETY: the set outlives the call.
         !self.is_orphan
+            && !self.has_mount_thread_gone()
             && unsafe { libc::sigwaitinfo(&self.signals, ptr::null_mut()) } != libc::SIGUSR1
+    }
+
+    /// If it went before we had asked for its signal, one of those others has become our parent, and may never send it.
+    fn has_mount_thread_gone(&self) -> bool {
+        let [daemon, thread] = self.parent;
+        // SAFETY: it touches no memory, and signal 0 is not sent.
+        let has_failed = unsafe { libc::syscall(libc::SYS_tgkill, daemon, thread, 0) } != 0;
+        has_failed && io::Error::last_os_error().raw_os_error() == Some(libc::ESRCH)
     }
 
     /// Returns the calling thread to ordinary priority, which a process that it starts would inherit.
@@ -79,5 +92,26 @@ fn new_timer() -> io::Result<libc::timer_t> {
             0 => Ok(timer),
             _ => Err(io::Error::last_os_error()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_fuse_coherence::shared::table::Shared;
+
+    use super::*;
+
+    /// The test's parent plays a daemon that lingers, and that has no such thread.
+    #[test]
+    fn a_mount_thread_that_went_before_the_alarm_was_made_is_missed() {
+        let shared = Shared::create().unwrap();
+        let table = shared.table();
+        table.daemon.store(std::os::unix::process::parent_id().into(), SeqCst);
+        table.mount_thread.store(std::process::id().into(), SeqCst);
+        let alarm = Alarm::new(table).unwrap();
+        alarm.relax();
+        // SAFETY: the signal is blocked, and only this thread gets it.
+        unsafe { libc::raise(libc::SIGCONT) };
+        assert!(!alarm.wait());
     }
 }

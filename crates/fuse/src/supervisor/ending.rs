@@ -17,8 +17,7 @@ use std::{
 use baton_fuse_coherence::shared::{now, table::Table};
 use baton_fuse_proto::request::{self, Op};
 use baton_fuse_sys::{call::Call, caller, connection::BUFFER_LEN, device::Device, gate::Gate};
-use baton_host::Set;
-use baton_wire::{Errno, Ino};
+use baton_wire::Errno;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno as OsError,
@@ -51,7 +50,7 @@ pub fn wind_up(
         warden.fail_its_waiters(table);
         warden.gate().inspect(|gate| answer_waiters(gate, has_poisoned.load(SeqCst)));
     });
-    let (sees_all, mut written) = (device.resend().is_ok(), Set::default());
+    let debts = open_debts(table, device);
     let (mut buffer, give_up) = (vec![0; BUFFER_LEN], now() + LIMIT);
     while work.as_ref().is_ok_and(|work| !work.is_finished()) && now() < give_up {
         match rustix::io::read(&**device, &mut buffer[..])
@@ -65,7 +64,10 @@ pub fn wind_up(
             Ok(Some((_, Op::Forget(_) | Op::Interrupt { .. })) | None) => {}
             Ok(Some((request, op))) if Barriers::is_trip(&request, &op) => {}
             Ok(Some((request, op))) => {
-                written.extend(matches!(op, Op::Write(..)).then_some(request.ino));
+                // First, since whoever may have to finish this in our place will not see a request that has failed.
+                if let (Op::Write(..), Some(debts)) = (op, &debts) {
+                    debts.note_stores(request.ino);
+                }
                 device.fail(request.unique, Errno(libc::ENOTCONN));
             }
             Err(OsError::AGAIN) => {
@@ -77,26 +79,27 @@ pub fn wind_up(
         }
     }
     let is_purged = is_poisoned.load(SeqCst) && device.is_connected();
-    if is_purged && sees_all {
-        acquit_all_but(&written, table, device);
+    if is_purged && let Some(debts) = debts {
+        // This spares the files that were only read through a mapping an error at their next `fsync`.
+        // The next mount, which lists files anew, comes only after the end of this connection.
+        let files = table.read_files().take_while(|_| device.is_connected());
+        files.for_each(|ino| debts.note_no_more_stores(ino));
     }
     is_purged
 }
 
-/// Spares the files that were only read through a mapping an error at their next `fsync`.
-fn acquit_all_but(written: &Set<Ino>, table: &Table, device: &Device) {
+/// Has the kernel send its unanswered requests again. `None` unless every write-back will then be seen.
+fn open_debts(table: &Table, device: &Device) -> Option<Debts> {
     // An attempt to keep the mount through a crash fails some write-backs, which have not been seen here.
     let was_salvaged =
         table.ledger.heading().is_some() && table.watched_until.load(SeqCst) == u64::MAX;
     let names = table.debts.each_ref().map(|it| it.load(SeqCst));
-    if !was_salvaged
-        && names != [0; 2]
-        && let Ok(debts) = Debts::of(names)
-    {
-        // The next mount, which lists files anew, comes only after the end of this connection.
-        let clean = table.read_files().filter(|ino| !written.contains(ino));
-        clean.take_while(|_| device.is_connected()).for_each(|ino| debts.note_clean(ino));
+    let sees_all = device.resend().is_ok() && !was_salvaged && !names.contains(&0);
+    let debts = sees_all.then(|| Debts::of(names).ok()).flatten();
+    if debts.is_none() {
+        table.debts.iter().for_each(|name| name.store(0, SeqCst));
     }
+    debts
 }
 
 /// A call that is let go asks for a poisoned file's pages, and fails like any other. But

@@ -35,7 +35,7 @@ pub fn stand_sentry() -> io::Result<()> {
     let kept = Kept::receive(io::stdin()).map_err(stranger)?;
     let shared: &Shared = Box::leak(Shared::open(kept.copy_of(kept::TABLE)?)?.into());
     let device = Arc::new(Device::new(kept.copy_of(kept::CONNECTION)?));
-    let alarm = Alarm::new(shared.table().daemon.load(SeqCst))?;
+    let alarm = Alarm::new(shared.table())?;
     let purger = Purger::new(device.clone());
     let mut sentry = Sentry { table: shared.table(), device, purger, kept };
     if sentry.await_being_alone(&alarm) && sentry.must_end_mount() {
@@ -76,7 +76,9 @@ impl Sentry {
                 self.hide_pages();
                 acted_at = now;
             }
+            self.purger.purge(self.table.overdue_files(now - GRACE).into_iter());
             if has_daemon {
+                let due = self.table.purges_due().map_or(due, |it| due.min(it + GRACE));
                 alarm.set(if now < due { due } else { now + LOOK_EVERY });
                 has_daemon = alarm.wait();
             } else {
@@ -90,7 +92,8 @@ impl Sentry {
     fn must_end_mount(&self) -> bool {
         self.hide_pages();
         let give_up = now() + KEEP_LIMIT;
-        while Kept::is_deposited() && now() < give_up || self.has_supervisor() {
+        let can_be_taken_over = || Kept::is_deposited() && self.table.is_spent.load(SeqCst) == 0;
+        while can_be_taken_over() && now() < give_up || self.has_supervisor() {
             if self.purger.wait(LOOK_EVERY) || self.is_relieved() {
                 return false;
             }
@@ -112,7 +115,7 @@ impl Sentry {
     }
 
     fn is_relieved(&self) -> bool {
-        self.table.is_spent.load(SeqCst) != 0 || !self.device.is_connected()
+        self.table.is_sentry_relieved.load(SeqCst) != 0 || !self.device.is_connected()
     }
 
     /// One that has been killed stays a zombie for as long as any thread of its is stuck in the mount.

@@ -13,7 +13,7 @@ use std::{
     io::{self, IoSlice, IoSliceMut, Read, Write},
     mem::MaybeUninit,
     os::{
-        fd::{AsFd, OwnedFd},
+        fd::{AsFd, BorrowedFd, OwnedFd},
         unix::net::{UnixListener, UnixStream},
     },
     path::Path,
@@ -34,6 +34,7 @@ use baton_fuse_sys::{device::Device, mount};
 use baton_os::local;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
+    io::retry_on_intr,
     net::{
         RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
         SendAncillaryMessage, SendFlags, sockopt::socket_peercred,
@@ -102,18 +103,22 @@ fn offer(
     (handover, kept): (&[u8], &Kept),
 ) -> io::Result<UnixStream> {
     admit(&daemon)?;
-    let header = [u64::from(std::process::id()), handover.len() as u64];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let (mut control, fds) = (SendAncillaryBuffer::new(&mut space), [device.as_fd()]);
-    control.push(SendAncillaryMessage::ScmRights(&fds));
-    let header = [IoSlice::new(header.as_bytes())];
-    rustix::net::sendmsg(&daemon, &header, &mut control, SendFlags::NOSIGNAL)?;
+    send_header(&daemon, device.as_fd(), [std::process::id().into(), handover.len() as u64])?;
     daemon.write_all(handover)?;
     kept.send(&daemon)?;
     // It has the data directory, so no stand-in could start if we gave up sooner.
     daemon.set_read_timeout(Some(KEEP_LIMIT))?;
     daemon.read_exact(&mut [0])?;
     Ok(daemon)
+}
+
+fn send_header(daemon: &UnixStream, connection: BorrowedFd, header: [u64; 2]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut control, fds) = (SendAncillaryBuffer::new(&mut space), [connection]);
+    control.push(SendAncillaryMessage::ScmRights(&fds));
+    let header = [IoSlice::new(header.as_bytes())];
+    rustix::net::sendmsg(daemon, &header, &mut control, SendFlags::NOSIGNAL)?;
+    Ok(())
 }
 
 /// It fails if the old supervisor has given up on us, and may be offering the same to another.
@@ -235,7 +240,8 @@ fn receive_header(keeper: &UnixStream) -> io::Result<(OwnedFd, [u64; 2])> {
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::WAITALL;
     let mut parts = [IoSliceMut::new(header.as_mut_bytes())];
-    rustix::net::recvmsg(keeper, &mut parts, &mut control, flags)?;
+    // Since the socket has a timeout, even a stop and a continue interrupt the call.
+    retry_on_intr(|| rustix::net::recvmsg(keeper, &mut parts, &mut control, flags))?;
     let fd = control.drain().find_map(|message| match message {
         RecvAncillaryMessage::ScmRights(mut fds) => fds.next(),
         _ => None,
@@ -261,4 +267,58 @@ fn admit(peer: &UnixStream) -> io::Result<()> {
 
 fn name(owner: u64, connection: u32) -> String {
     format!("baton/{owner:016x}/mount/{connection}")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        fs,
+        sync::{atomic::AtomicBool, mpsc},
+    };
+
+    use super::*;
+
+    /// Interrupts `receive` once it is waiting, and only then runs `send`.
+    fn interrupted<T: Send>(
+        receive: impl FnOnce(&UnixStream) -> io::Result<T> + Send,
+        send: impl FnOnce(&UnixStream) -> io::Result<()>,
+    ) -> T {
+        static IS_HANDLED: AtomicBool = AtomicBool::new(false);
+        extern "C" fn handle(_: libc::c_int) {
+            IS_HANDLED.store(true, SeqCst);
+        }
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        theirs.set_read_timeout(Some(KEEP_LIMIT)).unwrap();
+        let (tell, hear) = mpsc::channel();
+        thread::scope(|scope| {
+            let receiver = scope.spawn(|| {
+                tell.send(rustix::thread::gettid().as_raw_pid()).unwrap();
+                receive(&theirs)
+            });
+            let tid = hear.recv().unwrap();
+            let status = format!("/proc/self/task/{tid}/status");
+            while !fs::read_to_string(&status).unwrap().contains("(sleeping)") {
+                thread::yield_now();
+            }
+            // SAFETY: the handler only stores to an atomic.
+            unsafe {
+                libc::signal(libc::SIGUSR2, handle as *const () as libc::sighandler_t);
+                libc::syscall(libc::SYS_tgkill, std::process::id(), tid, libc::SIGUSR2);
+            }
+            while !IS_HANDLED.swap(false, SeqCst) {
+                thread::yield_now();
+            }
+            send(&ours).unwrap();
+            receiver.join().unwrap().unwrap()
+        })
+    }
+
+    #[test]
+    fn a_signal_does_not_end_the_wait_for_an_offer() {
+        let (_, header) = interrupted(receive_header, |it| send_header(it, it.as_fd(), [1, 2]));
+        assert_eq!(header, [1, 2]);
+        let mut kept = Kept::default();
+        kept.set(TABLE, Some(fs::File::open("/dev/null").unwrap().into()));
+        assert!(interrupted(|it| Kept::receive(it), |it| kept.send(it)).get(TABLE).is_some());
+    }
 }

@@ -44,6 +44,10 @@ impl Warden {
         self.is_open == Some(true)
     }
 
+    pub fn is_shut(&self) -> bool {
+        self.is_open == Some(false)
+    }
+
     pub fn set_open(&mut self, is_open: bool) {
         let Some((gate, door)) = self.gate_and_door().filter(|_| self.is_open != Some(is_open))
         else {

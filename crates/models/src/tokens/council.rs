@@ -48,6 +48,7 @@ impl Council {
             Fault::NewShardLeader => self.term_notice.is_some(),
             Fault::NewCouncilLeader => self.has_new_leader,
             Fault::Expiry => self.expiry_notice.is_some(),
+            Fault::Crash => self.leases.iter().any(|lease| lease.acknowledged == Version::MAX),
         }
     }
 
@@ -55,7 +56,7 @@ impl Council {
     pub fn renew(&mut self, who: Who, acknowledged: Version) {
         let has_expired = who == WRITER && self.expiry_notice.is_some();
         let lease = &mut self.leases[who];
-        lease.acknowledged = acknowledged;
+        lease.acknowledged = lease.acknowledged.max(acknowledged);
         lease.was_shown_revocation = lease.revocation_notice.is_some();
         if !has_expired {
             lease.open |= 1 << self.version;

@@ -1,6 +1,6 @@
 //! A mount: its daemon, its kernel, and the messages on their way to and from it.
 
-use super::{Change, Rule, State, Term, Tokens, Version, WRITER, Who, leader::Taking, when};
+use super::{Change, Fault, Rule, State, Term, Tokens, Version, WRITER, Who, leader::Taking, when};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -20,9 +20,17 @@ pub enum Action {
     GiveBack(Term),
     /// The next step of the change.
     Write,
+    Crash,
+    /// The supervisor has the kernel drop everything.
+    Sweep,
+    /// Its report reaches the council, in whose eyes the mount has then acted on every notice.
+    Report,
 }
 
-pub const READING: [Action; 9] = [
+pub const READING: [Action; 12] = [
+    Action::Crash,
+    Action::Sweep,
+    Action::Report,
     Action::HearOfExpiry,
     Action::Renew,
     Action::Renewed,
@@ -44,6 +52,7 @@ pub struct Mount {
     noticed: Version,
     acknowledged: Version,
     is_purging: bool,
+    is_dead: bool,
     /// The value in the daemon, under a token.
     token: Option<bool>,
     term: Term,
@@ -81,7 +90,25 @@ impl Tokens {
     pub(super) fn mount_step(&self, state: &mut State, who: Who, action: Action) -> Option<()> {
         let mount = &mut state.mounts[who];
         let knew_expiry = mount.knows_expiry;
+        let needs_no_daemon = matches!(action, Action::Lapse | Action::Sweep | Action::Report);
+        when(!mount.is_dead || needs_no_daemon)?;
         match action {
+            Action::Crash => {
+                when(self.suffers(Fault::Crash))?;
+                *mount = Mount {
+                    kernel: mount.kernel,
+                    is_dead: true,
+                    knows_expiry: knew_expiry,
+                    ..Mount::default()
+                };
+            }
+            Action::Sweep => when(mount.is_dead).map(|()| mount.kernel = None)?,
+            Action::Report => {
+                when(self.suffers(Fault::Crash))?;
+                when(mount.is_dead || !self.obeys(Rule::ReportOnlyTheDead))?;
+                when(mount.kernel.is_none() || !self.obeys(Rule::ReportAfterKernel))?;
+                state.council.leases[who].acknowledged = Version::MAX;
+            }
             Action::Renew => {
                 state.council.renew(who, mount.acknowledged);
                 mount.renewal = Some(state.council.version);

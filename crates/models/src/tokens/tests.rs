@@ -33,6 +33,17 @@ fn safe_for_the_writer_through_the_other_faults() {
 }
 
 #[test]
+fn safe_when_a_supervisor_reports_a_crash() {
+    for (caching, faults) in [
+        (READER, vec![Crash, Revocation, NewCouncilLeader]),
+        (READER, vec![Crash, NewShardLeader]),
+        (WRITER, vec![Crash, Expiry]),
+    ] {
+        verify(Tokens { caching, faults, withheld_from: None, without: None });
+    }
+}
+
+#[test]
 fn every_rule_is_needed() {
     let cases = [
         (RecallFirst, READER, vec![], NO_STALE_READ),
@@ -55,6 +66,8 @@ fn every_rule_is_needed() {
         (ExpiryInReturns, READER, vec![Expiry], NO_LATE_WRITE),
         (ExpiryInAnnouncements, READER, vec![Expiry, NewShardLeader], NO_LATE_WRITE),
         (SettleExpiry, WRITER, vec![Expiry], NO_STALE_READ),
+        (ReportAfterKernel, READER, vec![Crash, Revocation], NO_STALE_READ),
+        (ReportOnlyTheDead, READER, vec![Crash, Revocation], NO_STALE_READ),
     ];
     for (rule, caching, faults, broken) in cases {
         print!("without {rule:?}, ");

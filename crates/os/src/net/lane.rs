@@ -2,7 +2,7 @@
 //!
 //! A worker never waits for a socket. It polls with the pump's waker, so when the socket has no more
 //! to give or take it simply leaves, and the role's thread is woken when that changes. So a stalled
-//! peer holds no thread, and an idle connection needs none (journal/data-lanes.md).
+//! peer holds no thread, and an idle connection needs none (journal/decisions/speed/data-lanes.md).
 
 use std::{
     io, mem,
@@ -41,6 +41,10 @@ impl Lane {
     /// The pump may use it only while it is not lent.
     pub(super) fn stream(&self) -> MutexGuard<'_, Stream> {
         self.stream.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn try_stream(&self) -> Option<MutexGuard<'_, Stream>> {
+        self.stream.try_lock().ok()
     }
 
     pub(super) fn take_report(&self) -> Report {

@@ -1,7 +1,7 @@
 //! The side of a connection that senders see.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, OnceCell},
     mem,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
@@ -13,7 +13,7 @@ use std::{
 use baton_host::{Packet, Signal, Time};
 use baton_wire::{Address, NodeId};
 
-use super::frame::Outbox;
+use super::{frame::Outbox, shortcut::Shortcut};
 
 /// With this many bytes waiting for one peer, further packets are lost.
 const OUTBOX_MAX: usize = 64 * 1024 * 1024;
@@ -27,6 +27,8 @@ pub(super) struct Link {
     pub queue: Arc<SendQueue>,
     /// The task that empties the queue.
     pub pump: Cell<Option<Waker>>,
+    /// There once the connection is open.
+    pub shortcut: OnceCell<Shortcut>,
     /// A packet has arrived, so the peer's role was running.
     pub answered: Cell<bool>,
     /// It is being closed, and takes no more packets.
@@ -37,8 +39,8 @@ pub(super) struct Link {
 
 impl Link {
     pub(super) fn new(peer: Address, holder: NodeId, dialled: Option<Time>) -> Self {
-        let (queue, pump, answered, retired, pushed_out) = Default::default();
-        Self { peer, holder, dialled, queue, pump, answered, retired, pushed_out }
+        let (queue, pump, shortcut, answered, retired, pushed_out) = Default::default();
+        Self { peer, holder, dialled, queue, pump, shortcut, answered, retired, pushed_out }
     }
 
     /// The pump runs after the tasks that are ready now, so all that they send goes in one write.
@@ -79,7 +81,7 @@ impl SendQueue {
         self.len.fetch_sub(bytes, Relaxed);
     }
 
-    fn push(&self, packet: Packet) {
+    pub(super) fn push(&self, packet: Packet) {
         let mut outbox = self.outbox();
         let before = outbox.len();
         outbox.push(packet);

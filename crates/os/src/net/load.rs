@@ -1,7 +1,7 @@
 //! When a connection is worth lending to a [lane](super::lane).
 //!
 //! That costs two wake-ups, and takes the bytes to another core's cache. So it is done only while the
-//! role's thread would be the limit, which a lone reader of tiles never makes it (journal/data-lanes.md).
+//! role's thread would be the limit, which a lone reader of tiles never makes it (journal/decisions/speed/data-lanes.md).
 
 use std::{cell::Cell, time::Duration};
 

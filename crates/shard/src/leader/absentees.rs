@@ -1,20 +1,23 @@
 //! What mounts had in use when they were last heard.
 //!
 //! Read-only handles outlive an expiry, so the silence of a mount that is cut off or asleep shows nothing.
-//! What an absent one has is logged, for later leaders.
+//! What an absent one has is logged, for later leaders. The rest is handed over as a term ends.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use baton_host::{Map, Set, Time};
 use baton_wire::{
-    Ino, Level, NodeId,
+    Address, Ino, Level, NodeId, Role, ShardId,
     map::{ClusterMap, Standing},
     shard::Refusal,
     timing::{KEEP_ALIVE_EVERY, LEASE},
 };
 
 use super::Leader;
-use crate::state::{Command, reclaim::Absence};
+use crate::{
+    peer::OpenFiles,
+    state::{Command, reclaim::Absence},
+};
 
 /// A mount that has been away for longer is taken for dead.
 const ABSENCE_MAX: Duration = Duration::from_secs(3 * 24 * 3600);
@@ -24,6 +27,29 @@ const PERIOD: Duration = KEEP_ALIVE_EVERY.saturating_add(Duration::from_secs(30)
 const NOTED_MAX: usize = 8192;
 /// The most that are logged for one while the shard may not grow: about a page.
 const CRAMPED_MAX: usize = 400;
+/// The most that are handed over, for all mounts together.
+const HANDED_MAX: usize = 1 << 16;
+/// A leader that is elected later than this may have missed what mounts have told the last since.
+const HANDED_FOR: Duration = Duration::from_secs(2);
+
+/// What leaders have sent this node as their terms ended.
+#[derive(Default)]
+pub struct HandedOver(RefCell<Map<ShardId, (OpenFiles, Time)>>);
+
+impl HandedOver {
+    pub fn keep(&self, files: OpenFiles, now: Time) {
+        let mut kept = self.0.borrow_mut();
+        kept.retain(|_, (_, at)| now - *at < HANDED_FOR);
+        kept.insert(files.shard, (files, now));
+    }
+
+    /// Nothing unless this term follows directly on the sender's.
+    fn take(&self, shard: ShardId, term: u64, now: Time) -> Vec<(NodeId, Vec<Ino>)> {
+        let kept = self.0.borrow_mut().remove(&shard);
+        let fresh = kept.filter(|(files, at)| files.term + 1 == term && now - *at < HANDED_FOR);
+        fresh.map(|(files, _)| files.mounts).unwrap_or_default()
+    }
+}
 
 #[derive(Default)]
 pub struct Absentees {
@@ -42,7 +68,7 @@ struct Mount {
     awaited_until: Option<Time>,
     /// The log has its absence, with all that it has named.
     is_logged: bool,
-    /// It has been in touch in this term, and so has named its open files.
+    /// It has been in touch in this term, or in one that was handed over, and so has named its open files.
     has_said_all: bool,
 }
 
@@ -124,10 +150,41 @@ impl Leader {
         }
     }
 
+    pub fn take_open_files(&self) {
+        let (now, mut absentees) = (self.host().now(), self.suspects.absentees.borrow_mut());
+        for (node, inos) in self.handed_over.take(self.shard, self.term, now) {
+            let mount = absentees.mounts.entry(node).or_default();
+            mount.in_use[1].extend(inos);
+            (mount.period_began, mount.has_said_all) = (now, true);
+        }
+    }
+
+    /// Leaders change as disks fill, and a mount that died just then would never tell the next what it has open.
+    /// The log would do too, but has no room for all mounts at that time.
+    pub(super) fn hand_open_files_over(&self) {
+        if self.host().level().get() < Level(9) {
+            return;
+        }
+        self.remember_open_files(|_| true);
+        let mounts = {
+            let (absentees, mut left) = (self.suspects.absentees.borrow(), HANDED_MAX);
+            let known = absentees.mounts.iter().filter(|(node, _)| absentees.has_said_all(**node));
+            Vec::from_iter(known.filter_map(|(node, mount)| {
+                let inos = Vec::from_iter(mount.named());
+                left = left.checked_sub(inos.len())?;
+                Some((*node, inos))
+            }))
+        };
+        let files = OpenFiles { shard: self.shard, term: self.term, mounts };
+        let map = self.map.get();
+        let members = map.shards.get(&self.shard).into_iter().flat_map(|it| &it.seats.members);
+        for node in members.map(|it| it.node).filter(|it| *it != self.host().node()) {
+            self.rpc.cast(Address { node, role: Role::Shard }, &files);
+        }
+    }
+
     pub(super) async fn log_absences(&self) -> Result<(), Refusal> {
-        while self.host().level().get() >= Level(8)
-            && let Some(command) = self.next_absence_command()
-        {
+        while let Some(command) = self.next_absence_command() {
             self.propose(command).await?;
         }
         Ok(())

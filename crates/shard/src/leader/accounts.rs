@@ -9,7 +9,7 @@ use std::{
 
 use baton_host::{Signal, Time};
 use baton_wire::{
-    Ino, ProjectId,
+    Ino, Level, ProjectId,
     fs::Kind,
     map::Quota,
     quota::{
@@ -19,7 +19,7 @@ use baton_wire::{
     shard::Refusal,
 };
 
-use super::{Leader, held_orphans::HeldOrphans, waits::Flights};
+use super::{Leader, held_orphans::HeldOrphans, recounts::Dates, waits::Flights};
 use crate::state::{inode::Inode, links::Link, records::Space};
 
 /// How much longer a shard waits with its next report if its own counts stand still.
@@ -52,12 +52,13 @@ pub struct Quotas {
     pub recharged: Signal,
     /// The latest that the council has told of.
     pub poll: Cell<Poll>,
-    answered: Cell<Poll>,
+    pub answered: Cell<Poll>,
     pub under_way: RefCell<UnderWay>,
     /// Those that the council has ruled on, each with the latest of its terms that was known then.
     pub granted: RefCell<BTreeMap<Ticket, u64>>,
     /// Kept until the council has heard of them after they have ended.
     pub shifts: RefCell<Shifts>,
+    pub dates: RefCell<Dates>,
     pub held_orphans: RefCell<HeldOrphans>,
     pub transfers: Flights<(Ino, Link), Option<ProjectId>>,
 }
@@ -104,14 +105,15 @@ impl Leader {
         let quotas = &self.quotas;
         loop {
             self.map.changed().until(|| self.has_quotas()).await;
-            self.host().level().reached(quota::LEVEL).await;
             quotas.is_report_due.set(false);
             let _or_else_next_time = self.host().timeout(IDLE_GAP, self.answer_poll()).await;
             let (Ok(report), asked_at) = (self.own_report(), self.host().now()) else { return };
             let idle_since = (!self.has_recounts()).then(|| self.records().last_recount());
+            quotas.dates.borrow_mut().set_aside(|dir| self.records().recount_of(dir).is_none());
             quotas.unanswered_since.update(|since| since.or(Some(asked_at)));
             quotas.told.borrow_mut().get_or_insert_with(|| report.accounts.used.clone());
             let shared = self.map.council().call(&report).await;
+            quotas.dates.borrow_mut().forget_ended();
             if shared.is_whole {
                 quotas.told.replace(Some(report.accounts.used));
                 quotas.unanswered_since.set(None);
@@ -156,18 +158,18 @@ impl Leader {
         let gone = tops.filter_map(|(top, project)| is_gone(top).then_some(project)).collect();
         // A damaged table shows no directory.
         self.check()?;
-        let (mut answers, mut under_way) = <(Poll, UnderWay)>::default();
-        let (mut orphans, mut shifts) = Default::default();
-        if self.promises_room() {
-            (answers, under_way) =
-                (self.quotas.answered.get(), self.quotas.under_way.borrow().clone());
-            // That ends the reservations of earlier leaders.
-            under_way.last.term = self.term;
-            orphans = self.quotas.held_orphans.borrow().summary();
+        let answers = self.quotas.answered.get();
+        let mut under_way = self.quotas.under_way.borrow().clone();
+        // That ends the reservations of earlier leaders.
+        under_way.last.term = self.term;
+        let orphans = self.quotas.held_orphans.borrow().summary();
+        let shifts = {
             let mut known = self.quotas.shifts.borrow_mut();
             known.has_unknown |= known.between.is_empty() && self.has_recounts();
-            shifts = known.clone();
-        }
+            let is_dated = self.host().level().get() >= Level(9);
+            let dates = is_dated.then(|| self.quotas.dates.borrow().earliest());
+            Shifts { dates: dates.unwrap_or_default(), ..known.clone() }
+        };
         let (shard, index) = (self.shard, self.group.applied());
         Ok(ShareAccounts { shard, index, accounts, gone, answers, under_way, orphans, shifts })
     }
@@ -199,10 +201,9 @@ impl Leader {
     }
 
     /// How many may be taking room without this one's knowledge, because the council's answer is overdue.
-    /// Below level 8 a shard refuses by its own figures, so it must fear nothing.
     pub(super) fn unheard_shards(&self) -> u64 {
         let is_overdue = |since| self.host().now() > since + self.report_gap();
-        match self.promises_room() && self.quotas.unanswered_since.get().is_some_and(is_overdue) {
+        match self.quotas.unanswered_since.get().is_some_and(is_overdue) {
             true => self.map.get().shards.len().saturating_sub(1) as u64,
             false => 0,
         }

@@ -3,11 +3,9 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_wire::{
-    ChunkId, Ino, Level,
-    audit::{
-        Busy, Explain, Explanation, GetBusy, Locate, Located, Permissions, Record, Scan, Scanned,
-    },
-    fs::{Attr, Data, Entry, Name},
+    ChunkId, Ino,
+    audit::{Busy, Explain, Explanation, GetBusy, Locate, Located, Record, Scan, Scanned},
+    fs::{Data, Entry, Name},
     shard::{ListNamed, Named, Refusal},
     token::{Token, WriteToken},
 };
@@ -16,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::Leader;
 use crate::state::{
-    Command, acl,
+    Command,
     inode::{Inode, Writer},
     intents::Intent,
     locks::Waiter,
@@ -135,11 +133,8 @@ impl Leader {
         let records = self.records();
         let child = cookie.and_then(|cookie| records.get(Space::Entry.of(ino).and(cookie)));
         let Some(inode) = records.inode(ino) else { return Ok(Located::default()) };
-        let acl = records.xattrs(&inode).into_iter().find(|(name, _)| name == acl::ACCESS);
-        let Attr { uid, gid, mode, .. } = inode.attr;
-        let permissions = Permissions { uid, gid, mode, acl: acl.map(|(_, list)| list) };
-        let permissions = (self.host().level().get() >= Level(7)).then_some(permissions);
-        Ok(Located { place: inode.place, child, permissions })
+        let permissions = records.permissions(&inode);
+        Ok(Located { place: inode.place, child, permissions: Some(permissions) })
     }
 
     pub async fn busy(self: Rc<Self>, _: GetBusy) -> Result<Busy, Refusal> {

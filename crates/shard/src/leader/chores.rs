@@ -1,4 +1,4 @@
-//! What a leader does unasked: fences, garbage, loose ends of transactions, and keeping
+//! What a leader does unasked: garbage, loose ends of transactions, and keeping
 //! its own memory small.
 
 use std::{
@@ -9,14 +9,14 @@ use std::{
 
 use baton_host::Time;
 use baton_wire::{
-    ChunkId, Ino, NodeId, SessionId,
+    ChunkId, Ino, NodeId,
     shard::{Condemn, Refusal},
     store::DeleteChunks,
 };
 use futures::future::join_all;
 
 use super::Leader;
-use crate::state::{Command, reclaim::Garbage, sessions::Expired};
+use crate::state::{Command, reclaim::Garbage};
 
 /// How long a replaced chunk stays, for the sake of reads that are under way.
 const GARBAGE_DELAY: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ const GARBAGE_BATCH: usize = 4096;
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
 /// How long an intent waits for its coordinator before it asks.
 const INTENT_DELAY: Duration = Duration::from_millis(400);
-/// How many tokens each tick looks at.
+/// How many grants each tick may end.
 const SWEEP_BATCH: usize = 4096;
 
 /// Tells how far the log had got a fixed time ago, as long as that is within this term.
@@ -67,58 +67,14 @@ impl Leader {
         self.spawn(self.clone().chase_intents());
         self.spawn(self.clone().prune_snapshots());
         self.spawn(self.clone().report_pinned());
+        self.spawn(self.clone().survey_acls());
         self.spawn(self.clone().follow_quotas());
         self.spawn(self.clone().finish_recounts());
         self.spawn(self.clone().tidy());
+        self.spawn(self.clone().trim_feed());
         self.spawn(self.clone().mark_calm());
         self.spawn(self.clone().hand_over());
-    }
-
-    /// Logs each expiry as soon as the map shows it, and again when it has settled. Snapshots ride
-    /// along, and so do the nodes that have been forgotten since the last.
-    pub(super) async fn follow_expiries(self: Rc<Self>) -> Result<(), Refusal> {
-        loop {
-            let changed = self.map.changed().wait();
-            let Some(command) = self.next_expiry_command() else {
-                changed.await;
-                continue;
-            };
-            self.remember_open_files(|session| {
-                self.map.get().has_expired(session) && !self.records().is_fenced(session)
-            });
-            self.propose(command).await?;
-            self.tokens.borrow_mut().drop_sessions(|session| self.records().is_released(session));
-            self.acquaintances.borrow_mut().forget(&self.map.get());
-            self.routes.forget();
-            self.fenced.notify();
-            self.recalls.voided.notify();
-            self.recalls.progress.notify();
-            self.inode_waits.notify_all();
-            self.ticket_waits.notify_all();
-        }
-    }
-
-    fn next_expiry_command(&self) -> Option<Command> {
-        let (map, logged) = (self.map.get(), self.records().expiries());
-        let (records, snapshots) = (self.records(), self.snapshots_to_keep(&map));
-        if map.expiry > logged.fenced
-            || records.snapshots_after(&snapshots, map.expiry) != records.snapshots()
-        {
-            let unlogged = map.sessions.iter().filter(|(_, info)| info.expiry > logged.fenced);
-            let sessions = unlogged.map(|(&node, info)| Expired {
-                session: SessionId { node, incarnation: info.expired_through },
-                number: info.expiry,
-            });
-            return Some(Command::Fence {
-                through: map.expiry,
-                sessions: sessions.collect(),
-                snapshots,
-                forgotten_through: map.forgotten_through,
-                outstayers: records.outstayers_in(&map),
-            });
-        }
-        let through = map.expiry_settled.min(logged.fenced);
-        (through > logged.released).then_some(Command::Settle { through })
+        self.spawn(self.clone().weed_slow_watchers());
     }
 
     async fn finish_cuts(self: Rc<Self>) -> Result<(), Refusal> {

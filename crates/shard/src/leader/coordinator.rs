@@ -291,7 +291,7 @@ impl Leader {
         let number = self.transactions.last_number.get() + 1;
         self.transactions.last_number.set(number);
         let txn = TxnId { coordinator: self.shard, term: self.term, number };
-        let (session, expiry) = (order.session, self.records().expiries().fenced);
+        let (session, expiry) = (order.session, self.known_expiry());
         let mut parts: BTreeMap<ShardId, Vec<Step>> = BTreeMap::new();
         steps.iter().for_each(|step| parts.entry(step.shard()).or_default().push(step.clone()));
         let own_seq = match order.change {

@@ -40,7 +40,7 @@ impl Leader {
         match step {
             Step::Bind { was, to, .. } => to.is_none() || to == was,
             Step::Unlink { .. } => !(self.map.get().awaits_repair() && self.lags_in_census()),
-            Step::LockMoves | Step::Require(_) => true,
+            Step::LockMoves | Step::Require(_) | Step::Tell(_) => true,
             _ => false,
         }
     }

@@ -38,6 +38,9 @@ struct Heat {
     turns: u32,
     turned_at: Time,
     recalls: u32,
+    was_lent: bool,
+    /// When a change last had to recall it since then.
+    recalled_at: Option<Time>,
     /// How often each session has been refused since the last change.
     asks: Map<SessionId, u32>,
     wanted_at: Option<Time>,
@@ -70,6 +73,7 @@ impl HeatMap {
         }
         heat.recalls = if gap < PAUSE { heat.recalls } else { 0 }.saturating_add(recalled.into());
         heat.changed_at = now;
+        heat.recalled_at = heat.recalled_at.max((recalled && heat.was_lent).then_some(now));
         heat.asks.clear();
     }
 
@@ -92,6 +96,20 @@ impl HeatMap {
 
     pub fn has_rivals(&self, ino: Ino, now: Time) -> bool {
         self.0.get(&Token::Inode(ino)).is_some_and(|heat| heat.has_rivals(now))
+    }
+
+    pub fn has_changed_within(&self, ino: Ino, time: Duration, now: Time) -> bool {
+        self.0.get(&Token::Inode(ino)).is_some_and(|heat| now - heat.changed_at < time)
+    }
+
+    pub fn lent(&mut self, ino: Ino) {
+        self.0.entry(Token::Inode(ino)).and_modify(|heat| heat.was_lent = true);
+    }
+
+    /// Whether a change has had to take a loan back.
+    pub fn was_recalled_within(&self, ino: Ino, time: Duration, now: Time) -> bool {
+        let recalled_at = self.0.get(&Token::Inode(ino)).and_then(|heat| heat.recalled_at);
+        recalled_at.is_some_and(|at| now - at < time)
     }
 
     pub fn is_contended(&self, token: &Token, now: Time) -> bool {

@@ -68,7 +68,7 @@ impl HeldOrphans {
 impl Leader {
     /// The node has the file open. If that is an orphan, it is counted as it is now.
     pub(super) fn note_holder(&self, ino: Ino, node: NodeId) {
-        if !self.has_quotas() || !self.promises_room() {
+        if !self.has_quotas() {
             return;
         }
         let inode = self.records().inode(ino);

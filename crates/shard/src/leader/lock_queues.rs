@@ -77,6 +77,9 @@ impl Leader {
             if locks.obstacle(&waiter.claim).is_none() {
                 self.overtake_when_due(ino, waiter);
             }
+            if waiter.claim.lock.mode == LockMode::Exclusive && locks.tokens().next().is_some() {
+                drop(self.recall_lock_tokens(ino));
+            }
             drop(locks);
             waiting.signal.wait().await;
         }
@@ -87,9 +90,9 @@ impl Leader {
     fn find_waiter(&self, ino: Ino, ticket: u64) -> Option<(Waiter, Rc<Locks>)> {
         let mut known = self.known_queues.borrow_mut();
         let may_have_it = known.served.contains(&ticket) || self.heirs.has(&ticket);
-        let backlogged = self.records().backlogged(ino, ticket);
+        let backlogged = || self.records().backlogged(ino, ticket);
         let find = |locks: &Rc<Locks>| {
-            Some((backlogged.or_else(|| locks.waiter(ticket).copied())?, locks.clone()))
+            Some((locks.waiter(ticket).copied().or_else(backlogged)?, locks.clone()))
         };
         known.locks.get(&ino).filter(|_| !may_have_it).and_then(find).or_else(|| {
             let locks = Rc::new(self.records().locks(ino));
@@ -116,6 +119,7 @@ impl Leader {
         self.yielding.borrow_mut().retain(|_, since| now - *since < OVERTAKE_AFTER * 2);
         self.lock_turns.borrow_mut().retain(|_, gate| gate.taken() > 0);
         self.known_queues.take();
+        self.lock_tokens.tidy(now);
     }
 
     pub(super) async fn await_lock_turn(&self, order: &Order) -> Option<Permit> {
@@ -127,12 +131,15 @@ impl Leader {
         Some(gate.enter(1).await)
     }
 
-    /// A whole queue is waiting for such a write, and its commit would wake this thread four times.
-    pub(super) fn hurry_for_queue(&self, order: &Order) {
-        if matches!(order.change, Change::Write { ino, token: None, .. } if self.records().has_queue(ino))
-        {
+    /// Whether it is a write that a whole queue is waiting for. If so this thread stays awake, since
+    /// the commit would wake it four times.
+    pub(super) fn hurry_for_queue(&self, command: &Command) -> bool {
+        let is_awaited = matches!(command, Command::Change(order)
+            if matches!(order.change, Change::Write { ino, token: None, .. } if self.records().has_queue(ino)));
+        if is_awaited {
             self.host().stay_awake(AWAKE_FOR);
         }
+        is_awaited
     }
 
     /// What a lock request goes through before it is carried out. If it gives a ticket, that may be
@@ -217,9 +224,11 @@ impl Leader {
     }
 
     /// Whether the order will only queue behind other waiters.
-    pub(super) fn only_queues(&self, order: &Order, outcome: &Result<Detail, Errno>) -> bool {
-        matches!(outcome, Ok(Detail::Queued { .. }))
-            && matches!(order.change, Change::Lock { ino, .. } if self.records().has_queue(ino))
+    pub(super) fn only_queues(&self, order: &Order) -> bool {
+        let Change::Lock { ino, lock, wait: true, .. } = order.change else { return false };
+        lock.mode != LockMode::Unlock
+            && self.records().has_queue(ino)
+            && !self.records().locks(ino).admits_newcomer(&Claim { session: order.session, lock })
     }
 
     /// Waits until something else is proposed. A log syncs once at a time, so an entry that went

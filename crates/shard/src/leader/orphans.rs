@@ -23,8 +23,17 @@ use baton_wire::{
 };
 use futures::future::join_all;
 
-use super::{Leader, absentees::Absentees, chores::Lag};
-use crate::state::{Command, inode::Inode, reclaim::REAP_MAX};
+use super::{
+    Leader,
+    absentees::Absentees,
+    chores::Lag,
+    recall::{CROWD, DIRECT_MAX},
+};
+use crate::{
+    peer::CensusOfAll,
+    relays::COUNT_FOR,
+    state::{Command, inode::Inode, reclaim::REAP_MAX},
+};
 
 /// How long after its unlink a file is asked about. Most that are open the first time are closed
 /// by the second.
@@ -177,6 +186,7 @@ impl Leader {
         orphans: impl Iterator<Item = Ino>,
         is_pressed: bool,
     ) -> Result<bool, Refusal> {
+        self.log_fences().await;
         let (sessions, absent) = self.possible_users();
         let (born_from, named) = self.beyond_asking(absent, is_pressed);
         let is_suspect = |inode: Inode| {
@@ -197,15 +207,7 @@ impl Leader {
             return Ok(true);
         }
         self.suspects.unseen.replace(inos.iter().copied().collect());
-        let ask = async |session: SessionId| {
-            let census = Census { session, shard: self.shard, inos: inos.clone() };
-            let open = self.routes.call_within(session.node, &census, CENSUS_PATIENCE).await??;
-            self.suspects.absentees.borrow_mut().note_in_use(session.node, &open);
-            open.iter().for_each(|ino| self.note_holder(*ino, session.node));
-            Some(open)
-        };
-        let answers: Option<Vec<_>> =
-            join_all(sessions.into_iter().map(ask)).await.into_iter().collect();
+        let answers = self.ask_everyone(sessions, &inos).await;
         let mut unused = self.suspects.unseen.take();
         let Some(answers) = answers else { return Ok(false) };
         for open in answers.iter().flatten() {
@@ -221,6 +223,42 @@ impl Leader {
         }
         self.suspects.doomed.take();
         Ok(true)
+    }
+
+    /// What each has open, if all answer. In a large cluster a leader has no connection to most of them, and
+    /// each crowd's relay has.
+    async fn ask_everyone(
+        &self,
+        sessions: BTreeSet<SessionId>,
+        inos: &[Ino],
+    ) -> Option<Vec<Vec<Ino>>> {
+        let relays = if sessions.len() > DIRECT_MAX { self.relays() } else { Vec::new() };
+        let (sessions, shard) = (Vec::from_iter(sessions), self.shard);
+        let finish = async |(session, answer): (SessionId, Option<Vec<Ino>>)| {
+            let open = match answer {
+                Some(open) => open,
+                None => {
+                    let census = Census { session, shard, inos: inos.to_vec() };
+                    self.routes.call_within(session.node, &census, CENSUS_PATIENCE).await??
+                }
+            };
+            self.suspects.absentees.borrow_mut().note_in_use(session.node, &open);
+            open.iter().for_each(|ino| self.note_holder(*ino, session.node));
+            Some(open)
+        };
+        let ask_crowd = async |crowd: &[SessionId]| {
+            let answers = match ((crowd[0].node.0 / CROWD) as usize).checked_rem(relays.len()) {
+                Some(at) => {
+                    let all = CensusOfAll { sessions: crowd.to_vec(), shard, inos: inos.to_vec() };
+                    self.rpc.call(relays[at], &all, COUNT_FOR * 2).await.unwrap_or_default()
+                }
+                None => Vec::new(),
+            };
+            let answers = answers.into_iter().chain(std::iter::repeat(None));
+            join_all(crowd.iter().copied().zip(answers).map(&finish)).await
+        };
+        let crowds = sessions.chunk_by(|a, b| a.node.0 / CROWD == b.node.0 / CROWD);
+        join_all(crowds.map(ask_crowd)).await.into_iter().flatten().collect()
     }
 
     /// What these absent mounts may have open: whatever was born before an index, and what they have said.

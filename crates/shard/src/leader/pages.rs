@@ -171,7 +171,7 @@ impl Leader {
             let Some(Owner { session, .. }) = leader.records().other_owner(ino, asker) else {
                 return Ok(Ok(()));
             };
-            let released = leader.recalls.voided.until(|| leader.records().is_released(session));
+            let released = leader.await_release(session);
             Ok(race(released.map(Ok), leader.ask_to_save(session, ino)).await.into_inner())
         });
         let saved = self.pages.saves.join_or_start(self, (asker, nonce), work).await?;
@@ -235,7 +235,7 @@ impl Leader {
 
     /// A silent owner is waited for until its session has been released, and its stores can no longer be saved.
     async fn await_yield(&self, ino: Ino, Owner { session, number, .. }: Owner, bytes: Range<u64>) {
-        let released = self.recalls.voided.until(|| self.records().is_released(session));
+        let released = self.await_release(session);
         race(released, self.ask_to_yield(&YieldPages { session, ino, claim: number, bytes })).await;
     }
 

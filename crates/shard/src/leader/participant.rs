@@ -17,7 +17,6 @@ use crate::{
         change::Sighting,
         draft::Stall,
         intents::{self, Intent, Prepare, TxnId, Vote},
-        links,
         steps::Step,
     },
 };
@@ -37,12 +36,7 @@ impl Leader {
                 None => inode.claimed,
             });
             if !is_in_doubt {
-                let is_told = self.host().level().get() >= links::LEVEL;
-                let named_in = inode
-                    .iter()
-                    .filter(|_| is_told)
-                    .flat_map(|it| it.projects_of_names())
-                    .collect();
+                let named_in = inode.iter().flat_map(|it| it.projects_of_names()).collect();
                 let sighting = Sighting::of(self.records(), inode, name.as_ref());
                 return Ok(Sighted {
                     sighting,

@@ -9,7 +9,7 @@ use baton_host::{Map, Set};
 use baton_wire::{
     Errno, Ino, SessionId,
     shard::{Detail, Refusal},
-    token::{InUse, Token, Use},
+    token::{InUse, Use},
 };
 use futures::future::join_all;
 
@@ -94,11 +94,11 @@ impl Leader {
         what: Use,
         except: Option<SessionId>,
     ) -> Result<bool, Refusal> {
-        let mut users = Set::from_iter(self.tokens.borrow().holders_of(&Token::Inode(ino)));
-        users.extend(self.watchers_of(ino));
+        let mut users = Set::from_iter(self.silent_openers(ino));
+        users.extend(self.watchers_of(ino, what == Use::Buffer));
         let ask = async |session| {
             let serial = self.tokens.borrow_mut().next_serial();
-            self.ask_to_refresh(session, &InUse { session, ino, what }, serial).await
+            self.ask_to_refresh((ino, session), &InUse { session, ino, what }, serial).await
         };
         let answers = join_all(users.into_iter().filter(|it| Some(*it) != except).map(ask)).await;
         Ok(answers.iter().any(|open| !open.is_empty()))

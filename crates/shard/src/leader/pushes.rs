@@ -242,8 +242,6 @@ impl Leader {
         while let Ok(Some(_)) = ask().await {
             self.host().sleep(HOLD).await;
         }
-        // Without the council's word, the push runs out of attempts.
-        self.host().level().reached(IsOutOfTouch::LEVEL).await;
         while !self.map.council().call(&IsOutOfTouch(node)).await {
             self.host().sleep(RETRY).await;
         }

@@ -1,14 +1,16 @@
 //! Judges changes by the quotas. The verdict is logged as evidence, so a retry gets the same.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
+use baton_usage::Accountant;
 use baton_wire::{
-    Ino, ProjectId,
+    Ino, Level, ProjectId,
     audit::Locate,
     fs::{CHUNK_MAX, Entry, Extent, Kind, Name, RenameMode},
+    map::Quota,
     quota::{self, Amount, Growth, Headroom},
     restore::{Graft, Source},
-    room::{self, Allowance},
+    room::Allowance,
     shard::{Change, Detail, Refusal},
 };
 
@@ -24,6 +26,11 @@ use crate::{
 /// The last of a quota's room, which only writes that are not buffered can take. Those are judged one by
 /// one, whereas each file's allowance is given without regard to the others'.
 const BUFFERING_ROOM: u64 = CHUNK_MAX as u64;
+/// How long a link waits for a recount to reach a name of its file. Its directory is locked meanwhile, and other
+/// trees' recounts may never end. A program can always copy the file instead.
+const LINK_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a directory that is moved in is added up for. The mover's kernel holds its other moves back meanwhile.
+const WEIGHING_MAX: Duration = Duration::from_secs(3);
 
 impl Leader {
     pub(super) async fn judge_by_quotas(
@@ -62,14 +69,13 @@ impl Leader {
             }
             // These are stores into a mapping, whose program may be past hearing of an error.
             Change::Write { claim: Some(_), .. } => Vec::new(),
-            Change::Flush { .. } if self.promises_room() => Vec::new(),
-            Change::Write { ino, extents, .. } | Change::Flush { ino, extents, .. } => {
+            Change::Flush { .. } => Vec::new(),
+            Change::Write { ino, extents, .. } => {
                 self.growth_of_file(*ino, |inode| self.bytes_added(inode, extents))
             }
             Change::Append { ino, data, .. } => self.growth_of_file(*ino, |_| data.size()),
             // It reserves nothing, but is how a program asks whether its stores into a mapping will fit.
-            // Below level 8 it does not say where its range begins.
-            Change::Grow { ino, size, from, .. } if self.promises_room() => {
+            Change::Grow { ino, size, from, .. } => {
                 self.growth_of_file(*ino, |inode| size.saturating_sub(inode.attr.size.max(*from)))
             }
             Change::Rename { dir, to_dir, to_name, mode, .. } => {
@@ -122,14 +128,7 @@ impl Leader {
         self.rule_on(weigh, true).await
     }
 
-    pub(super) fn promises_room(&self) -> bool {
-        self.host().level().get() >= room::LEVEL
-    }
-
     pub(super) fn allowance(&self, inode: &Inode) -> Allowance {
-        if !self.promises_room() {
-            return Allowance::Unlimited;
-        }
         if !self.fitness.room.may_grow(self.shard) {
             return Allowance::Nothing;
         }
@@ -178,25 +177,12 @@ impl Leader {
         if growths.is_empty() || !self.has_quotas() {
             return Ok(Ruling::default());
         }
-        let entered = |growth: &Growth| {
-            let left = self.quotas_over(growth.from, Figures::Feared);
-            self.quotas_over(growth.to, Figures::Feared)
-                .into_iter()
-                .filter(move |it| left.iter().all(|left| left.0 != it.0))
-        };
+        let entered = |it: &Growth| self.quotas_entered(it.from, it.to).into_iter();
         let exceeds = |growth: &Growth| {
             let feared = Growth { amount: growth.amount * (self.unheard_shards() + 1), ..*growth };
             entered(growth).any(|it| feared.exceeds(&it.0, it.1))
         };
         self.await_first_accounts().await;
-        if !self.promises_room() {
-            if growths.iter().any(exceeds) {
-                self.refresh_accounts().await;
-            }
-            return Ok(Ruling::unreserved(
-                growths.into_iter().filter(exceeds).map(|it| it.to).collect(),
-            ));
-        }
         let is_in_doubt = |it| exceeds(it) || arrives_whole && entered(it).next().is_some();
         if self.quotas.has_heard() && !growths.iter().any(is_in_doubt) {
             return Ok(Ruling::default());
@@ -237,7 +223,6 @@ impl Leader {
         added
     }
 
-    /// A directory counts as one file here, since nobody knows what is below it.
     async fn growths_of_rename(
         &self,
         from: ProjectId,
@@ -257,7 +242,13 @@ impl Leader {
                 if is_linked { (project, Amount::default()) } else { (from, amount) };
             Ok::<_, Refusal>((Growth { from, to, amount, shard: ino.shard() }, freed))
         };
-        let (forth, leaving) = growth(moved, from, to).await?;
+        let (mut forth, leaving) = growth(moved, from, to).await?;
+        // What an exchange frees cannot be known in full, and no move may be refused that fits.
+        let swaps_trees =
+            mode == RenameMode::Exchange && other.is_some_and(|it| it.kind == Kind::Dir);
+        if moved.kind == Kind::Dir && !swaps_trees {
+            forth.amount = forth.amount + self.weigh(moved.ino, from, to).await?;
+        }
         let Some(other) = other else { return Ok(vec![forth]) };
         let (back, displaced) = growth(other, to, from).await?;
         let mut growths = vec![Growth { amount: forth.amount - displaced, ..forth }];
@@ -265,6 +256,28 @@ impl Leader {
             growths.push(Growth { amount: back.amount - leaving, ..back });
         }
         Ok(growths)
+    }
+
+    /// The least that the directory's contents would add, if it enters a quota. Before level 9 not every shard would say.
+    async fn weigh(&self, dir: Ino, from: ProjectId, to: ProjectId) -> Result<Amount, Refusal> {
+        if to == ProjectId::NONE || self.host().level().get() < Level(9) {
+            return Ok(Amount::default());
+        }
+        self.await_first_accounts().await;
+        if self.quotas_entered(from, to).is_empty() {
+            return Ok(Amount::default());
+        }
+        let deadline = self.host().now() + WEIGHING_MAX;
+        let weight = Accountant::weigh(self.rpc.clone(), self.map.clone(), dir, deadline);
+        weight.await.map_err(|_| Refusal::Unavailable)
+    }
+
+    /// Those over `to` that are not over `from`, each with what may count against it.
+    fn quotas_entered(&self, from: ProjectId, to: ProjectId) -> Vec<(Quota, Amount)> {
+        let left = self.quotas_over(from, Figures::Feared);
+        let mut entered = self.quotas_over(to, Figures::Feared);
+        entered.retain(|it| left.iter().all(|left| left.0 != it.0));
+        entered
     }
 
     /// Whether the file has no name under the directory's quota. During a recount, two in one tree may differ.
@@ -277,22 +290,32 @@ impl Leader {
                     && named.into_iter().all(|it| quota(it) != quota(self.project_in(dir))),
             )
         };
-        if !differ().await? {
-            return Ok(false);
+        let (give_up, mut was_counting) = (self.host().now() + LINK_PATIENCE, true);
+        while differ().await? {
+            self.refresh_accounts().await;
+            if !differ().await? {
+                break;
+            }
+            // One shard can report the end of its part of a recount before the next reports the start of its own.
+            let is_counting = self.is_any_counting();
+            let is_calm = !std::mem::replace(&mut was_counting, is_counting) && !is_counting;
+            if let Some(lie_apart) = self.lie_apart(dir, ino).await? {
+                return Ok(lie_apart);
+            }
+            if is_calm || self.host().now() > give_up {
+                return differ().await;
+            }
         }
-        self.refresh_accounts().await;
-        Ok(differ().await? && (!self.is_any_counting() || self.lie_apart(dir, ino).await?))
+        Ok(false)
     }
 
-    /// Goes by ancestors, since projects lag in a recount. False if that cannot tell: a file knows only its last name.
-    async fn lie_apart(&self, dir: Ino, ino: Ino) -> Result<bool, Refusal> {
-        if !self.promises_room() || self.look(ino, None).await?.attr.is_none_or(|it| it.nlink != 1)
-        {
-            return Ok(false);
-        }
+    /// Goes by ancestors, since projects lag in a recount. `None` if that cannot tell: a file knows only its last name.
+    async fn lie_apart(&self, dir: Ino, ino: Ino) -> Result<Option<bool>, Refusal> {
+        let has_one_name = self.look(ino, None).await?.attr.is_some_and(|it| it.nlink == 1);
         // The tree may move between the two walks, but then they share a directory all the same.
         let ways = futures::future::join(self.way_to_top(dir), self.way_to_top(ino)).await;
-        Ok(ways.0.zip(ways.1).is_some_and(|(one, other)| one.is_disjoint(&other)))
+        let lie_apart = ways.0.zip(ways.1).map(|(one, other)| one.is_disjoint(&other));
+        Ok(lie_apart.filter(|lie_apart| !lie_apart || has_one_name))
     }
 
     /// An inode and its ancestors, up to the first that has a quota, or the root.

@@ -1,11 +1,11 @@
 //! Brings the projects of inodes in line with the map's quotas, and with directories that have moved.
 
-use std::rc::Rc;
+use std::{collections::BTreeMap, rc::Rc};
 
 use baton_wire::{
-    Ino, ProjectId,
+    Ino, Level, ProjectId,
     fs::{Entry, Name},
-    quota::{Amount, QUOTAS_MAX},
+    quota::{Amount, Poll, QUOTAS_MAX},
     shard::Refusal,
 };
 use futures::future::{join_all, try_join_all};
@@ -23,11 +23,61 @@ use crate::{
 /// Enough to share commits, and few enough not to hold up programs.
 const DIRECTORIES_AT_ONCE: usize = 8;
 
+/// From one project to another.
+type Shift = (ProjectId, ProjectId);
+
+/// When the moves were made that this leader's recounts follow from. A refusal waits long only for those before it.
+#[derive(Default)]
+pub struct Dates {
+    begun: BTreeMap<Ino, BTreeMap<Shift, Poll>>,
+    /// Of those that ended before the report that is on its way.
+    ended: BTreeMap<Shift, Poll>,
+}
+
+impl Dates {
+    pub fn begin(&mut self, shifts: &[(Ino, Shift)], date: Poll) {
+        for (dir, shift) in shifts {
+            keep_earliest(self.begun.entry(*dir).or_default(), [(shift, &date)]);
+        }
+    }
+
+    /// An earlier leader's recount is taken to be older than any request.
+    fn of(&self, dir: Ino) -> Poll {
+        self.begun.get(&dir).and_then(|it| it.values().copied().min()).unwrap_or_default()
+    }
+
+    pub fn earliest(&self) -> BTreeMap<Shift, Poll> {
+        let mut earliest = self.ended.clone();
+        keep_earliest(&mut earliest, self.begun.values().flatten());
+        earliest
+    }
+
+    /// Call it as a report is sent.
+    pub fn set_aside(&mut self, has_ended: impl Fn(Ino) -> bool) {
+        for (_, dates) in self.begun.extract_if(.., |dir, _| has_ended(*dir)) {
+            keep_earliest(&mut self.ended, &dates);
+        }
+    }
+
+    /// Call it when that has been answered.
+    pub fn forget_ended(&mut self) {
+        self.ended.clear();
+    }
+}
+
+fn keep_earliest<'a>(
+    kept: &mut BTreeMap<Shift, Poll>,
+    dates: impl IntoIterator<Item = (&'a Shift, &'a Poll)>,
+) {
+    for (shift, date) in dates {
+        kept.entry(*shift).and_modify(|it| *it = *date.min(it)).or_insert(*date);
+    }
+}
+
 impl Leader {
     pub(super) async fn follow_quotas(self: Rc<Self>) -> Result<(), Refusal> {
         loop {
             self.map.changed().until(|| self.unlogged_tops().is_some()).await;
-            self.host().level().reached(baton_wire::quota::LEVEL).await;
             let Some(tops) = self.unlogged_tops() else { continue };
             let altered = projects::altered_tops(self.records(), &tops);
             let _no_new_claims =
@@ -52,9 +102,6 @@ impl Leader {
 
     /// Keeps those under which something is counted, and the latest, whose orphans may yet be written to.
     fn heirs_after(&self, Tops { projects, mut heirs, .. }: Tops) -> Vec<(ProjectId, ProjectId)> {
-        if !self.promises_room() {
-            return heirs;
-        }
         let map = self.map.get();
         let ended = projects.into_iter().filter(|(_, it)| !map.quotas.contains_key(it));
         let ended = ended.filter_map(|(top, it)| Some((it, self.records().inode(top)?.project)));
@@ -94,8 +141,10 @@ impl Leader {
         let project = records.inode(dir).map(|it| it.inner_project());
         let entries = records.entries(dir, recount.after, RECOUNT_MAX);
         let through = entries.get(RECOUNT_MAX - 1).map_or(u64::MAX, |(name, _)| name.cookie());
+        let date = self.quotas.dates.borrow().of(dir);
+        let told = if self.host().level().get() >= Level(9) { date } else { Poll::default() };
         let hand_down = async |(name, entry): (Name, Entry)| {
-            let (ino, ask) = (entry.ino, Inherit { dir, name, ino: entry.ino });
+            let (ino, ask) = (entry.ino, Inherit { dir, name, ino: entry.ino, date: told });
             let mut is_done =
                 ino.shard() == self.shard && records.inode(ino).is_none_or(|it| !it.has_claims());
             while !is_done
@@ -108,7 +157,7 @@ impl Leader {
             Ok::<_, Refusal>(())
         };
         try_join_all(entries.into_iter().map(hand_down)).await?;
-        self.propose(Command::Recount { dir, recount, through }).await.map(drop)
+        self.propose_dated(Command::Recount { dir, recount, through }, Some(date)).await.map(drop)
     }
 
     /// One at a time for each name, so that an older sighting cannot be logged after a newer one.
@@ -122,7 +171,7 @@ impl Leader {
 
     async fn log_transfer(
         self: Rc<Self>,
-        Inherit { dir, name, ino }: Inherit,
+        Inherit { dir, name, ino, date }: Inherit,
         link: Link,
     ) -> Result<Option<ProjectId>, Refusal> {
         let Some(inode) = self.records().inode(ino) else {
@@ -137,7 +186,8 @@ impl Leader {
             && sighting.entry.is_some_and(|entry| entry.ino == ino)
         {
             let lost = inode.links.lost;
-            self.propose(Command::Transfer(Transfer { ino, place, from, to, link, lost })).await?;
+            let transfer = Transfer { ino, place, from, to, link, lost };
+            self.propose_dated(Command::Transfer(transfer), Some(date)).await?;
         } else {
             self.confirm().await?;
         }

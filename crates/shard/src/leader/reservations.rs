@@ -1,7 +1,8 @@
 //! Asks the council for room under quotas, and holds it while a change is under way.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
+use baton_host::{Either, race};
 use baton_wire::{
     ProjectId,
     quota::{Growth, Reserve, Ticket},
@@ -11,18 +12,15 @@ use baton_wire::{
 
 use super::Leader;
 
+/// How long recounts can keep a change waiting. One that cannot reach a shard would never end.
+const RECOUNT_MAX: Duration = Duration::from_secs(300);
+
 /// Keep it until the change has been logged, or has failed.
 #[derive(Default)]
 pub struct Ruling {
     /// The projects whose quotas have no room for the change.
     pub lacking: Vec<ProjectId>,
     _reservation: Option<Reservation>,
-}
-
-impl Ruling {
-    pub fn unreserved(lacking: Vec<ProjectId>) -> Self {
-        Self { lacking, _reservation: None }
-    }
 }
 
 struct Reservation(Rc<Leader>, Ticket);
@@ -61,7 +59,25 @@ impl Leader {
                 }
             }
         };
-        let lacking = self.host().timeout(PATIENCE, asking).await;
-        Ok(Ruling { lacking: lacking.map_err(|_| Refusal::Unavailable)?, _reservation })
+        match race(asking, self.lose_patience_with_council()).await {
+            Either::Left(lacking) => Ok(Ruling { lacking, _reservation }),
+            Either::Right(()) => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// A council that is answering may be waiting for a recount. The sender is then told to go on waiting too.
+    async fn lose_patience_with_council(&self) {
+        let began = self.host().now();
+        let mut give_up = began + PATIENCE;
+        self.host().sleep(PATIENCE / 3).await;
+        while let now = self.host().now()
+            && now < give_up
+        {
+            if self.is_any_counting() && self.unheard_shards() == 0 && now < began + RECOUNT_MAX {
+                give_up = now + PATIENCE;
+                self.advanced_at.set(Some(now));
+            }
+            self.tick().await;
+        }
     }
 }

@@ -114,6 +114,7 @@ fn as_link(Graft { dir, name, entry, .. }: &Graft) -> Order {
         Default::default();
     Order {
         premises: Vec::new(),
+        user: None,
         session: NOBODY,
         seq,
         done_below,

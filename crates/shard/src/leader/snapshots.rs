@@ -7,7 +7,7 @@ use baton_wire::{
     Errno,
     map::ClusterMap,
     shard::Refusal,
-    snapshot::{self, AwaitSnapshot, Changed, ListChanged, Past, ReadPast, ReportPinned},
+    snapshot::{AwaitSnapshot, Changed, ListChanged, Past, ReadPast, ReportPinned},
 };
 
 use super::Leader;
@@ -89,7 +89,6 @@ impl Leader {
 
     pub(super) async fn report_pinned(self: Rc<Self>) {
         self.fenced.until(|| self.records().has_had_snapshots()).await;
-        self.host().level().reached(snapshot::LEVEL).await;
         let (shard, room) = (self.shard, &self.fitness.room);
         let current = || ReportPinned {
             shard,

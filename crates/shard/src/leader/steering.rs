@@ -20,7 +20,9 @@ const HAND_OVER_TICKS: u32 = 2;
 impl Leader {
     pub async fn detour(self: Rc<Self>, detour: Detour) -> Result<Answer, Refusal> {
         let (mount, mounts) = (detour.request.header().session.node, self.map.get().sessions.len());
-        self.fitness.note_detour(mount, mounts, self.host().now());
+        if !detour.is_hedge {
+            self.fitness.note_detour(mount, mounts, self.host().now());
+        }
         self.routes.expect_cut(Address { node: mount, role: Role::Mount });
         match detour.request {
             Request::Ask(ask) => self.ask(ask).await,
@@ -68,7 +70,7 @@ impl Leader {
 
     fn must_go(&self) -> bool {
         !self.fitness.is_fit(self.host().now())
-            || self.map.get().nodes.get(&self.host().node()).is_some_and(|info| !info.is_serving())
+            || self.map.get().nodes.get(&self.host().node()).is_some_and(|info| !info.may_lead())
     }
 
     /// The nodes that should rather lead than this one, best first.
@@ -79,7 +81,7 @@ impl Leader {
         nodes.retain(|node| {
             *node != me
                 && (must_go || Some(*node) == preferred)
-                && map.nodes.get(node).is_some_and(|info| info.is_serving())
+                && map.nodes.get(node).is_some_and(|info| info.may_lead())
         });
         nodes.sort_by_cached_key(|node| (Some(*node) != preferred, self.host().random()));
         nodes

@@ -2,6 +2,8 @@
 //!
 //! The table may list a holder that has nothing any more, but never omits one that has (I4).
 
+mod room;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_host::Map;
@@ -10,6 +12,8 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
+pub use self::room::Worth;
+use self::room::{TOKEN_WEIGHT, Victims};
 use crate::state::draft::Footprint;
 
 /// The sweep finishes the lap that it is on, and makes a whole one.
@@ -59,6 +63,7 @@ struct Holder {
     serial: u64,
     /// A recall of that grant is under way.
     recalled: bool,
+    worth: Worth,
 }
 
 #[derive(Default)]
@@ -68,6 +73,8 @@ struct SessionState {
     seen_below: u64,
     /// Its grants up to this serial are void. They are left for the sweep to remove.
     void_through: u64,
+    /// Its grants in the table, void or not.
+    held: usize,
     /// By the number of the change.
     ahead: BTreeMap<u64, Ahead>,
 }
@@ -87,6 +94,7 @@ type Marks = BTreeSet<(Token, SessionId, u64)>;
 pub struct TokenTable {
     /// The leader's own.
     node: NodeId,
+    /// In grants of tokens that have another holder.
     capacity: usize,
     count: usize,
     serial: u64,
@@ -109,19 +117,23 @@ pub struct TokenTable {
     swept: usize,
     /// How often it must yet reach the end of the table, to have met every void grant.
     laps_due: u8,
+    victims: Victims,
+    evicted_in_lap: usize,
 }
 
 impl TokenTable {
-    pub fn new(node: NodeId, capacity: usize) -> Self {
+    pub fn new(node: NodeId, tokens: usize) -> Self {
         let (holders, pins, ahead, telltales, sessions, swept) = Default::default();
         Self {
             node,
             names_here: BTreeSet::new(),
             traces: Marks::new(),
-            capacity,
+            capacity: tokens * TOKEN_WEIGHT,
             count: 0,
             serial: 0,
             laps_due: 0,
+            victims: Victims::default(),
+            evicted_in_lap: 0,
             holders,
             pins,
             ahead,
@@ -181,19 +193,29 @@ impl TokenTable {
         }
     }
 
-    pub fn can_grant(&self, token: &Token, session: SessionId) -> bool {
-        self.count < self.capacity
+    pub fn can_grant(&self, token: &Token, session: SessionId, worth: Worth) -> bool {
+        self.has_room(token, session, worth)
             && !self.pins.contains_key(token)
-            && self.others_ahead(token, session).next().is_none()
+            && self.shows_nothing_ahead(token, session)
+    }
+
+    /// How many requests keep the token from being granted.
+    pub fn pins(&self, token: &Token) -> usize {
+        self.pins.get(token).copied().unwrap_or(0)
+    }
+
+    /// Whether its value shows no change that another session's caches may yet lack.
+    pub fn shows_nothing_ahead(&self, token: &Token, session: SessionId) -> bool {
+        self.others_ahead(token, session).next().is_none()
             && self.betrayed_by(token, session).next().is_none()
             && self.behind_traces(token, session).next().is_none()
     }
 
     /// Records a grant. The caller has asked [`Self::can_grant`], unless the session is bound to
     /// cache the value anyway.
-    pub fn grant(&mut self, token: Token, session: SessionId, serial: u64) {
-        let holder = Holder { session, serial, recalled: false };
-        self.sessions.entry(session).or_default();
+    pub fn grant(&mut self, token: Token, session: SessionId, serial: u64, worth: Worth) {
+        let holder = Holder { session, serial, recalled: false, worth };
+        let state = self.sessions.entry(session).or_default();
         if session.node == self.node && matches!(token, Token::Name(..)) {
             self.names_here.insert((token.clone(), session));
         }
@@ -203,6 +225,7 @@ impl TokenTable {
             Err(at) => {
                 holders.insert(at, holder);
                 self.count += 1;
+                state.held += 1;
             }
         }
     }
@@ -215,6 +238,9 @@ impl TokenTable {
         };
         holders.remove(at);
         self.count -= 1;
+        if let Some(state) = self.sessions.get_mut(&session) {
+            state.held = state.held.saturating_sub(1);
+        }
         if holders.is_empty() {
             self.holders.swap_remove(token);
         }
@@ -270,7 +296,7 @@ impl TokenTable {
         if rename.is_some_and(|moves| moves == Moves::Across || has_dentry()) {
             let serial = self.next_serial();
             let names = kept().filter(|token| matches!(token, Token::Name(..)));
-            names.for_each(|name| self.grant(name.clone(), session, serial));
+            names.for_each(|name| self.grant(name.clone(), session, serial, Worth::Leaf));
         }
         let held: Vec<_> = kept().filter(|token| self.holds(token, session)).cloned().collect();
         if held.is_empty() {
@@ -412,39 +438,6 @@ impl TokenTable {
         let Some(holders) = self.holders.get_mut(token) else { return false };
         position(holders, session)
             .is_some_and(|at| !std::mem::replace(&mut holders[at].recalled, true))
-    }
-
-    /// Visits the next `limit` tokens, and forgets their void grants. If the table is nearly full,
-    /// gives the others, to be recalled.
-    pub fn sweep(&mut self, limit: usize) -> Vec<(SessionId, Token)> {
-        let is_crowded = self.count > self.capacity - self.capacity / 8;
-        if self.laps_due == 0 && !is_crowded {
-            return Vec::new();
-        }
-        let below = match std::mem::take(&mut self.swept) {
-            0 => self.holders.len(),
-            below => below.min(self.holders.len()),
-        };
-        let (mut void, mut evicted) = (Vec::new(), Vec::new());
-        for (n, (token, holders)) in self.holders[..below].iter().rev().enumerate() {
-            for holder in holders {
-                match self.is_live(holder) {
-                    false => void.push((*holder, token.clone())),
-                    true if is_crowded => evicted.push((holder.session, token.clone())),
-                    true => {}
-                }
-            }
-            if n + void.len() + evicted.len() >= limit {
-                self.swept = below - n - 1;
-                break;
-            }
-        }
-        self.laps_due = self.laps_due.saturating_sub((self.swept == 0).into());
-        for (holder, token) in void {
-            self.give_back(&token, holder.session, holder.serial);
-        }
-        self.holders.shrink_to(self.holders.len() * 4);
-        evicted
     }
 
     /// Forgets the sessions that can no longer use anything that they were granted.

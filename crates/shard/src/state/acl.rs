@@ -1,18 +1,24 @@
 //! POSIX access control lists, as far as they change with the mode and pass to new inodes.
-//! Enforcing them is the kernel's business.
+//! Enforcing them is the kernel's business. The shard only [bars the first](baton_wire::acl).
 //!
 //! A list is stored as Linux presents it: a version, then eight bytes for each rule.
 
 use baton_wire::{
     Errno,
+    acl::{DEFAULT_LIST as DEFAULT, is_extended},
     fs::{Attr, Kind},
+    map::ClusterMap,
 };
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use super::{records::Xattrs, steps::Seed};
+use super::{
+    past::Version,
+    records::{Key, Records, Space, Xattrs},
+    steps::Seed,
+};
 
 pub const ACCESS: &[u8] = baton_wire::premise::ACCESS_LIST;
-const DEFAULT: &[u8] = b"system.posix_acl_default";
 
 const VERSION: [u8; 4] = 2u32.to_le_bytes();
 const RULE_SIZE: usize = 8;
@@ -24,6 +30,8 @@ const TAG_MASK: u8 = 0x10;
 const TAG_OTHER: u8 = 0x20;
 
 const RWX_BITS: u16 = 0o777;
+/// How many records one step of a search reads.
+const SEARCH_STEP: usize = 256;
 
 struct Acl {
     bytes: Vec<u8>,
@@ -104,4 +112,78 @@ pub fn set<'a>(
     }
     attr.mode = attr.mode & !RWX_BITS | acl.mode();
     Ok((!acl.is_plain()).then_some(value))
+}
+
+/// Whether an inode may gain a list, as some map had it. A later map's is greater, so that a leader with an
+/// old one cannot undo what its predecessor has logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bar {
+    epoch: u64,
+    is_lifted: bool,
+}
+
+impl Bar {
+    pub fn of(map: &ClusterMap) -> Self {
+        Self { epoch: map.acls.epoch, is_lifted: map.allows_acls() }
+    }
+
+    pub fn is_up(self) -> bool {
+        !self.is_lifted
+    }
+}
+
+impl Records<'_> {
+    pub fn acl_bar(self) -> Bar {
+        self.get(Space::AclBar.key()).unwrap_or(Bar { epoch: 0, is_lifted: true })
+    }
+
+    pub fn advance_acl_bar(self, bar: Bar) {
+        if bar > self.acl_bar() {
+            self.put(Space::AclBar.key(), &bar);
+        }
+    }
+}
+
+/// Looks through the extended attributes for a list, and then through their old versions, which is the way
+/// that they move.
+#[derive(Default)]
+pub struct Search {
+    next: Option<Key>,
+    /// Where the last one was found. It is most likely still there.
+    found: Option<Key>,
+}
+
+impl Search {
+    pub fn begin(&mut self) {
+        self.next = None;
+    }
+
+    /// Gives whether there is any, once that is known.
+    pub fn step(&mut self, records: Records) -> Option<bool> {
+        let has_list =
+            |(_, xattrs): &(Key, Xattrs)| xattrs.iter().any(|it| is_extended(&it.0, &it.1));
+        if self.found.is_some_and(|key| Self::read(records, key, 1).iter().any(has_list)) {
+            return Some(true);
+        }
+        let from = self.next.unwrap_or(Space::Xattrs.key());
+        let page = Self::read(records, from, SEARCH_STEP);
+        self.found = page.iter().find(|it| has_list(it)).map(|(key, _)| *key);
+        self.next = match page.get(SEARCH_STEP - 1) {
+            Some((last, _)) => Some(last.next()),
+            None => Space::Xattrs.contains(from).then(Self::old_versions),
+        };
+        (self.found.is_some() || self.next.is_none()).then_some(self.found.is_some())
+    }
+
+    fn old_versions() -> Key {
+        Space::Version.key().and(Space::Xattrs as u64)
+    }
+
+    fn read(records: Records, from: Key, limit: usize) -> Vec<(Key, Xattrs)> {
+        if Space::Xattrs.contains(from) {
+            return records.scan(from, Space::Xattrs.key().end(), limit);
+        }
+        let old = records.scan::<Version>(from, Self::old_versions().end(), limit).into_iter();
+        old.map(|(key, it)| (key, records.decode(&it.value).unwrap_or_default())).collect()
+    }
 }

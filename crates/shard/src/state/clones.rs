@@ -4,6 +4,7 @@
 
 use baton_wire::{
     Errno, Ino,
+    feed::Action,
     fs::{Attr, Caller, Kind, Piece, Timestamp},
     restore::{FIRST_VERSION, Graft, Source},
     shard::Detail,
@@ -131,6 +132,10 @@ pub fn run_graft(draft: &mut Draft, graft: &Graft, evidence: &Evidence) -> Resul
     }
     let (ino, place) = (entry.ino, (dir, name.cookie()));
     let project = draft.load(dir)?.inner_project();
+    match &source {
+        Source::Links(_) => draft.note_name(Action::Restore, (dir, &name), entry),
+        Source::Name(old) => draft.note_rename(dir, old, &name, entry),
+    }
     let mut steps = match source {
         Source::Links(links) => vec![Step::Adopt { ino, links, place, project }],
         Source::Name(old) if draft.entry(dir, &old)? != Some(entry) => {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use baton_wire::{
     Errno, Ino, SessionId, ShardId,
+    feed::Author,
     fs::{Entry, Kind, Name, Timestamp},
     times::advance,
     token::Token,
@@ -15,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Outcome,
+    events::Note,
     extents::{self, Splice},
+    feed,
     inode::{Inode, Writer},
     projects::Charge,
     records::{Key, Records, Space},
@@ -124,6 +127,9 @@ pub struct Draft<'a> {
     pub cut_max: usize,
     pub footprint: Footprint,
     pub outcome: Outcome,
+    /// For the feed.
+    pub author: Option<Author>,
+    pub(super) notes: Vec<Note>,
     reserved: Option<Ino>,
     inodes: BTreeMap<Ino, Loaded>,
     writes: Vec<(Key, Option<Vec<u8>>)>,
@@ -146,6 +152,8 @@ impl<'a> Draft<'a> {
             records,
             shard,
             index,
+            author: None,
+            notes: Vec::new(),
             reserved: None,
             now,
             cut_max: 0,
@@ -295,12 +303,16 @@ impl<'a> Draft<'a> {
         self.inodes.clear();
         self.writes.clear();
         self.refunds.clear();
+        self.notes.clear();
         self.splice = None;
         self.outcome = Outcome::default();
         self.footprint.seen.append(&mut self.footprint.changed);
     }
 
     pub fn commit(mut self) -> Outcome {
+        if !self.notes.is_empty() {
+            feed::write(self.records, self.index, self.now, self.notes);
+        }
         if let Some(splice) = self.splice
             && let Some(loaded) = self.inodes.get_mut(&splice.ino)
         {

@@ -2,6 +2,7 @@
 
 use baton_wire::{
     Errno, Ino,
+    feed::Action,
     fs::{Caller, Entry, Kind, Name, Timestamp},
     quota,
     recovery::Fix,
@@ -48,6 +49,8 @@ pub fn run(draft: &mut Draft, fix: &Fix) -> Result<(), Halt> {
             if to.is_some() && draft.records.table.level() >= quota::LEVEL {
                 projects::begin_recount(draft, dir);
             }
+            was.inspect(|entry| draft.note_name(Action::Remove, (dir, &name), *entry));
+            to.inspect(|entry| draft.note_name(Action::Link, (dir, &name), *entry));
             vec![Step::Bind { dir, name, was, to, project: draft.load(dir)?.inner_project() }]
         }
         Fix::Recount { ino, version, nlink, place } => {
@@ -71,6 +74,7 @@ pub fn run(draft: &mut Draft, fix: &Fix) -> Result<(), Halt> {
             let (mode, owner, place) = (SHELTER_MODE, Caller::default(), (dir, name.cookie()));
             let seed = Seed { kind, mode, owner, rdev, place, target, xattrs, project };
             let to = Some(Entry { ino: draft.new_ino(), kind });
+            to.inspect(|entry| draft.note_name(Action::Create, (dir, &name), *entry));
             vec![
                 Step::Bear { shard: draft.shard, seed },
                 Step::Bind { dir, name, was: None, to, project },

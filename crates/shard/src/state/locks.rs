@@ -90,6 +90,20 @@ impl Locks {
         self.held.iter().find(|held| held.conflicts(claim))
     }
 
+    /// The same, but never a lock token. Those may stand for no lock at all.
+    pub fn sure_obstacle(&self, claim: &Claim) -> Option<&Claim> {
+        self.held.iter().find(|held| held.conflicts(claim) && !held.lock.is_token())
+    }
+
+    /// Whether it takes a recall of lock tokens to tell if any lock stands in the way.
+    pub fn is_in_doubt(&self, claim: &Claim) -> bool {
+        self.obstacle(claim).is_some() && self.sure_obstacle(claim).is_none()
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = &Claim> {
+        self.held.iter().filter(|held| held.lock.is_token())
+    }
+
     /// The owner's own lock in that range.
     pub fn own(&self, claim: &Claim) -> Option<&Claim> {
         self.held.iter().find(|held| held.same_owner(claim) && held.overlaps(claim))
@@ -126,6 +140,11 @@ impl Locks {
             && !self.waiting.iter().any(|waiter| waiter.claim.same_owner(unlock))
             && !self.owner_holds_any(claim);
         is_certain.then_some(*ticket)
+    }
+
+    /// Whether the claim can be granted from the back of the queue.
+    pub fn admits_newcomer(&self, claim: &Claim) -> bool {
+        self.admits(claim, self.waiting.len())
     }
 
     /// Whether the claim can be granted with the first `ahead` waiters in front of it.
@@ -170,7 +189,13 @@ impl Locks {
 
     /// Whether setting it would take the file beyond its limit. Splitting a range adds two at most.
     fn would_overflow(&self, claim: Claim) -> bool {
-        let limit = if claim.lock.mode == LockMode::Unlock { PIECES_MAX } else { LOCKS_MAX };
+        if self.count() + 2 <= LOCKS_MAX {
+            return false;
+        }
+        // What the holder of a lock token logs, it has granted already.
+        let is_owed = claim.lock.mode == LockMode::Unlock
+            || self.tokens().any(|token| token.session == claim.session);
+        let limit = if is_owed { PIECES_MAX } else { LOCKS_MAX };
         self.count() + 2 > limit && {
             let mut after = self.clone();
             after.set(claim);
@@ -261,7 +286,7 @@ impl Records<'_> {
 
     /// Leaves out the locks of released sessions.
     pub fn locks(self, ino: Ino) -> Locks {
-        let mut locks: Locks = self.get(Space::Locks.of(ino)).unwrap_or_default();
+        let mut locks: Locks = self.get_often(Space::Locks.of(ino)).unwrap_or_default();
         let mut released = BTreeMap::new();
         locks.held.retain(|Claim { session, .. }| {
             !*released.entry(*session).or_insert_with(|| self.is_released(*session))
@@ -289,7 +314,15 @@ pub fn request(
     }
     let has_places = draft.records.table.level() >= Lock::PLACES_LEVEL;
     let place = has_places.then(|| old_place.unwrap_or(u64::MAX).min(draft.index));
-    let outcome = edit(draft, ino, |locks, backlog| {
+    let has_tokens = draft.records.table.level() >= Lock::TOKENS_LEVEL;
+    edit(draft, ino, |locks, backlog| {
+        if has_tokens && lock.is_token() && !locks.waiting.is_empty() {
+            return Err(Errno::AGAIN.into());
+        }
+        // The sender may give up after this, so it comes before an `flock` loses its old mode.
+        if has_tokens && ticket.is_none() && !is_unlock && locks.is_in_doubt(&claim) {
+            return Err(Errno::BUSY.into());
+        }
         if lock.family == LockFamily::Flock && !is_unlock {
             locks.held.retain(|held| !held.same_owner(&claim) || held.lock.mode == lock.mode);
         }
@@ -298,23 +331,22 @@ pub fn request(
             |it: &Waiter| ticket.is_some() && place.is_none_or(|place| it.place <= place);
         let is_full = locks.count() >= LOCKS_MAX;
         if is_full && !is_unlock && !has_places {
-            return Err(Errno::NOLCK);
+            return Err(Errno::NOLCK.into());
         }
         if is_unlock || locks.admits(&claim, locks.waiting.partition_point(is_ahead)) {
             if has_places && locks.would_overflow(claim) {
-                return Err(Errno::NOLCK);
+                return Err(Errno::NOLCK.into());
             }
             locks.give(claim, backlog);
             return Ok(Detail::Done);
         }
         let ticket = ticket.ok_or(Errno::AGAIN)?;
         if is_full {
-            return Err(Errno::NOLCK);
+            return Err(Errno::NOLCK.into());
         }
         locks.insert(Waiter { ticket, claim, since, place: place.unwrap_or(0) });
         Ok(Detail::Queued { ticket, place })
-    });
-    Ok(outcome?)
+    })
 }
 
 pub fn cancel(draft: &mut Draft, session: SessionId, ino: Ino, ticket: u64) -> Detail {

@@ -13,7 +13,9 @@ mod content;
 mod cuts;
 pub mod draft;
 mod eras;
+pub mod events;
 pub mod extents;
+pub mod feed;
 pub mod fixes;
 mod forfeits;
 mod forgetting;
@@ -134,6 +136,22 @@ pub enum Command {
     Transfer(projects::Transfer),
     /// Tells later leaders what to keep for an absent mount. It is used from level 8.
     NoteAbsence { node: NodeId, absence: Option<reclaim::Absence> },
+    /// Follows the map, from level 9.
+    BarAcls(acl::Bar),
+    /// From level 9: drops up to this many of the feed's oldest pages, until it has no more than `bytes`.
+    TrimFeed { bytes: u64, pages: usize },
+}
+
+impl Command {
+    /// The session whose fence would stop it.
+    pub fn author(&self) -> Option<SessionId> {
+        match self {
+            Self::Change(order) => Some(order.session),
+            Self::Prepare(prepare) => Some(prepare.session),
+            Self::Own { session, .. } => Some(*session),
+            _ => None,
+        }
+    }
 }
 
 #[cfg(test)]
@@ -159,8 +177,8 @@ pub struct Outcome {
     pub left_cut: bool,
     /// Something that quotas go by has changed.
     pub recharged: bool,
-    /// Recounts have begun, each from one project to another.
-    pub shifts: Vec<(ProjectId, ProjectId)>,
+    /// Recounts of these directories have begun, each from one project to another.
+    pub shifts: Vec<(Ino, (ProjectId, ProjectId))>,
     /// Tickets that left a lock's queue.
     pub served: Vec<u64>,
 }
@@ -218,6 +236,8 @@ impl Machine for ShardMachine {
             }
             Command::Transfer(transfer) => projects::transfer(&mut draft, transfer),
             Command::NoteAbsence { node, absence } => draft.records.set_absence(node, absence),
+            Command::BarAcls(bar) => draft.records.advance_acl_bar(bar),
+            Command::TrimFeed { bytes, pages } => feed::trim(draft.records, bytes, pages),
             Command::Prune => snapshots::prune(draft.records, index),
         }
         draft.commit()

@@ -106,6 +106,7 @@ pub fn own(draft: &mut Draft, ino: Ino, session: SessionId, number: u64, yielded
     {
         return;
     }
+    records.mark_author(session);
     let earlier = inode.owner.filter(|it| it.session.node == session.node);
     // The numbers start again when the machine does.
     let first = earlier.map_or(number, |it| it.first.min(number));

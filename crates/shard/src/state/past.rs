@@ -35,7 +35,7 @@ pub struct Keeping {
 pub struct Version {
     birth: u64,
     /// As it was stored.
-    value: Bytes,
+    pub(super) value: Bytes,
 }
 
 /// A versioned record's space and the two numbers of its key, of which the second may be made up.

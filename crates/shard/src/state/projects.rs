@@ -189,7 +189,7 @@ fn alter(draft: &mut Draft, ino: Ino, change: impl FnOnce(&mut Inode)) -> Result
     let after = inode.inner_project();
     if inode.attr.kind == Kind::Dir && inode.parts > 0 && after != before {
         begin_recount(draft, ino);
-        draft.outcome.shifts.push((before, after));
+        draft.outcome.shifts.push((ino, (before, after)));
     }
     draft.outcome.recharged = true;
     Ok(())

@@ -1,10 +1,10 @@
 //! What a shard remembers of sessions: fences, and the outcomes that a retry must get again.
 //!
-//! An expiry costs two small entries however much the session held. The fence stops its changes at
+//! An expiry costs at most two small entries however much the session held. The fence stops its changes at
 //! once. When the notice has settled the session is *released*, and from then on its write tokens
 //! and locks are ignored wherever they are found.
 
-use baton_wire::{NodeId, SessionId};
+use baton_wire::{NodeId, SessionId, transient::QUIET_LEVEL};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -88,6 +88,22 @@ impl Records<'_> {
 
     pub fn set_floors(self, session: SessionId, floors: Floors) {
         self.put(Space::Session.key().and_session(session), &floors);
+    }
+
+    /// The sessions that may hold something here. A change leaves a receipt until it leaves floors.
+    pub fn authors(self) -> Vec<SessionId> {
+        let floors = self.under::<Floors>(Space::Session.key(), usize::MAX);
+        let receipts = self.under::<Receipt>(Space::Receipt.key(), usize::MAX);
+        let keys = floors.iter().map(|it| it.0).chain(receipts.iter().map(|it| it.0));
+        keys.map(|key| key.session(0)).collect()
+    }
+
+    /// For an entry that gives the session something, and is not a change.
+    pub fn mark_author(self, session: SessionId) {
+        if self.table.level() >= QUIET_LEVEL && !self.has(Space::Session.key().and_session(session))
+        {
+            self.set_floors(session, Floors::default());
+        }
     }
 
     pub fn receipt(self, session: SessionId, seq: u64) -> Option<Receipt> {

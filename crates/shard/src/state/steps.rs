@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     attributes, clones,
     draft::{Draft, Halt, Stall, verdict},
+    events::{Event, Note},
     inode::Inode,
     links::{self, Link},
     reclaim,
@@ -76,6 +77,8 @@ pub enum Step {
     },
     /// Only checks. It goes with a change to a name in that directory, whose claim holds off any `chmod`.
     Require(Premise),
+    /// From level 9: puts an event in the feed of its directory's shard.
+    Tell(Box<Event>),
 }
 
 /// A new inode, after it has inherited from its directory.
@@ -103,6 +106,7 @@ impl Step {
             | Self::Adopt { ino, .. }
             | Self::Move { ino, .. } => ino.shard(),
             Self::Require(premise) => premise.ino.shard(),
+            Self::Tell(event) => event.shard(),
             Self::LockMoves => MOVE_LOCK.shard(),
         }
     }
@@ -110,7 +114,7 @@ impl Step {
     /// What the step holds while it is prepared: an inode, or in it the name with that cookie.
     pub fn claim(&self) -> Option<(Ino, Option<u64>)> {
         match self {
-            Self::Bear { .. } | Self::Require(_) => None,
+            Self::Bear { .. } | Self::Require(_) | Self::Tell(_) => None,
             Self::Bind { dir, name, .. } => Some((*dir, Some(name.cookie()))),
             Self::Link { ino, .. }
             | Self::Unlink { ino, .. }
@@ -155,16 +159,20 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
         Step::Link { ino, project, link: new } => {
             let attr = link(draft, *ino)?;
             links::put(draft, *ino, *new, *new, *project)?;
+            draft.note_link(*ino, *new, true)?;
             return Ok(Some(attr));
         }
         Step::Bind { dir, name, was, to, .. } => bind(draft, *dir, name, *was, *to)?,
         Step::Unlink { ino, owner, link } => {
             unlink(draft, *ino, *owner)?;
+            draft.note_if_directory(*ino);
             links::remove(draft, *ino, *link)?;
+            draft.note_link(*ino, *link, false)?;
         }
         Step::Move { ino, to, owner, project, from } => {
             check_owner(draft.load(*ino)?, *owner)?;
             links::put(draft, *ino, *from, Some(*to), *project)?;
+            draft.note_if_directory(*ino);
             let inode = draft.modify(*ino)?;
             inode.links.lost += u64::from(from.is_some());
             inode.place = Some(*to);
@@ -178,6 +186,7 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
             links::put(draft, *ino, link, link, *project)?;
         }
         Step::Require(premise) => attributes::check_premise(draft, premise)?,
+        Step::Tell(event) => draft.note(Note::Event((**event).clone())),
         Step::LockMoves => {}
     }
     Ok(None)
@@ -236,6 +245,7 @@ fn bind(
     let inode = draft.modify_content(dir, draft.now)?;
     inode.parts = (inode.parts + u64::from(to.is_some())).saturating_sub(was.is_some().into());
     inode.attr.nlink = inode.attr.nlink.saturating_add(is_dir(to)) - is_dir(was);
+    was.inspect(|was| draft.note_unbinding(dir, name, *was));
     let key = Space::Entry.of(dir).and(name.cookie());
     match to {
         Some(entry) => draft.put(key, &(name, entry)),

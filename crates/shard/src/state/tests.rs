@@ -59,6 +59,7 @@ impl Shard {
         let seq = self.index;
         let order = Order {
             premises: Vec::new(),
+            user: None,
             session: SESSION,
             seq,
             done_below: 0,
@@ -329,6 +330,28 @@ fn sticky_and_setgid_directories() {
 }
 
 #[test]
+fn a_bar_on_lists_is_lifted_only_by_a_later_map() {
+    use baton_wire::{
+        acl::{Acls, Stage},
+        map::ClusterMap,
+    };
+
+    let mut shard = Shard::new();
+    let rules = [1, 2, 4, 0x10, 0x20].into_iter().flat_map(|tag| [tag, 0, 7, 0, 9, 0, 0, 0]);
+    let (name, value) = (acl::ACCESS.into(), Some([2, 0, 0, 0].into_iter().chain(rules).collect()));
+    let set = Change::SetXattr { ino: Ino::ROOT, name, value, mode: XattrMode::Any, owner: None };
+    let barred = Some(Errno::AGAIN);
+    for (stage, epoch, error) in
+        [(Stage::Barring, 2, barred), (Stage::Present, 1, barred), (Stage::Present, 3, None)]
+    {
+        let map =
+            ClusterMap { acls: Acls { stage, epoch, ..Acls::default() }, ..Default::default() };
+        shard.apply(Command::BarAcls(acl::Bar::of(&map)));
+        assert_eq!(shard.change(set.clone()).err(), error);
+    }
+}
+
+#[test]
 fn a_default_acl_replaces_the_umask_and_its_mask_follows_chmod() {
     let acl = |owner, mask, other| -> Bytes {
         let rules = [(1, owner), (2, 7), (4, 5), (0x10, mask), (0x20, other)];
@@ -416,7 +439,9 @@ fn deleting_everything_leaves_only_the_root_and_the_session() {
     assert_eq!(garbage.len(), 1000);
     shard.apply(Command::Collected { index: garbage[999].index, chunk: garbage[999].chunk });
     sessions::retire(shard.records(), SESSION, u64::MAX, 0);
-    assert_eq!(shard.table.range(&[], &[u8::MAX], usize::MAX).len(), 2);
+    let mut keys = shard.table.range(&[], &[u8::MAX], usize::MAX);
+    keys.retain(|(key, _)| key[..] != *records::Space::FeedHead.key().as_slice());
+    assert_eq!(keys.len(), 2);
 }
 
 #[test]

@@ -193,7 +193,12 @@ impl Mount {
         self.rpc.host().spawn(async move {
             loop {
                 let have = mount.map.get().version;
-                let renew = Renew { session: mount.session, have, acknowledged: have };
+                let renew = Renew {
+                    session: mount.session,
+                    have,
+                    acknowledged: have,
+                    lag: Default::default(),
+                };
                 if mount.renews.get() {
                     mount.map.update(mount.map.council().call(&renew).await.update);
                 }
@@ -252,7 +257,16 @@ impl Mount {
     pub async fn try_submit(&self, about: Ino, change: Change) -> Result<Answer, Refusal> {
         let (shard, seq) = (about.shard(), self.draw(about.shard()));
         let answer = self
-            .call(shard, &Submit { header: self.header(shard), seq, change, premises: Vec::new() })
+            .call(
+                shard,
+                &Submit {
+                    header: self.header(shard),
+                    seq,
+                    change,
+                    premises: Vec::new(),
+                    user: None,
+                },
+            )
             .await;
         self.forget(shard, seq);
         answer
@@ -317,7 +331,9 @@ impl Mount {
     }
 
     pub async fn look_up(&self, dir: Ino, label: &str) -> Option<Ino> {
-        let answer = self.ask(dir, Query::Lookup { dir, name: name(label), whole: false }).await;
+        let answer = self
+            .ask(dir, Query::Lookup { dir, name: name(label), whole: false, omit_layout: false })
+            .await;
         answer.facts.names[0].entry.map(|entry| entry.ino)
     }
 

@@ -47,7 +47,8 @@ fn a_retry_gets_the_first_outcome_even_from_another_leader() {
             mount.draw(shard),
             Change::Append { ino, data: Data::Inline("x".into()), strip: Default::default() },
         );
-        let submit = Submit { header: mount.header(shard), seq, change, premises: Vec::new() };
+        let submit =
+            Submit { header: mount.header(shard), seq, change, premises: Vec::new(), user: None };
         let first = mount.call(shard, &submit).await.unwrap();
         farm.kill(mount.leader(shard));
         let second = mount.call(shard, &submit).await.unwrap();
@@ -61,7 +62,8 @@ fn an_abandoned_change_is_cancelled_by_the_next() {
     script(async |farm| {
         let (mount, shard) = (farm.mount().await, ROOT.shard());
         let (seq, change) = (mount.draw(shard), create(ROOT, "late", Kind::File, false));
-        let late = Submit { header: mount.header(shard), seq, change, premises: Vec::new() };
+        let late =
+            Submit { header: mount.header(shard), seq, change, premises: Vec::new(), user: None };
         mount.forget(shard, seq);
         mount.make(ROOT, "next", Kind::File).await.unwrap();
         farm.kill(mount.leader(shard));
@@ -96,6 +98,7 @@ fn a_request_waits_until_the_expiries_that_it_knows_are_logged() {
             seq,
             change,
             premises: Vec::new(),
+            user: None,
         };
         let answer = farm.background(async move { mount.call(shard, &submit).await });
         farm.sleep(ms(2000)).await;
@@ -197,5 +200,19 @@ fn a_condemned_chunk_can_never_be_committed() {
         assert_eq!(garbage, Ok(Ok(vec![stray.id])));
         assert_eq!(append_chunk(&mount, stray).await, Err(Errno::AGAIN));
         assert_eq!(append_chunk(&mount, later).await, Ok(()));
+    });
+}
+
+#[test]
+fn the_pages_of_a_dead_mount_that_has_changed_nothing_are_forfeit_unasked_under_a_later_leader() {
+    script(async |farm| {
+        let (mount, mapper) = (farm.mount().await, farm.mount().await);
+        let ino = mount.make(ROOT, "canvas", Kind::File).await.unwrap();
+        mapper.ask(ino, Query::Claim { ino, number: 1 }).await.outcome.unwrap();
+        mapper.renews.set(false);
+        farm.kill(mount.leader(ROOT.shard()));
+        farm.sleep(LEASE * 2).await;
+        let view = mount.ask(ino, Query::Stat { ino }).await.facts.views.remove(0);
+        assert_eq!((view.is_mapped, view.forfeits.unwrap().count), (false, 1));
     });
 }

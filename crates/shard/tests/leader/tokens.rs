@@ -288,7 +288,7 @@ fn a_cold_directory_costs_one_round_trip() {
             maker.submit(ROOT, buffered_write(token, "small", true)).await.unwrap();
         }
         maker.ask(ROOT, Query::Return { tokens: Vec::new() }).await;
-        let lookup = Query::Lookup { dir: ROOT, name: name("b"), whole: true };
+        let lookup = Query::Lookup { dir: ROOT, name: name("b"), whole: true, omit_layout: false };
         let facts = reader.ask(ROOT, lookup).await.facts;
         assert!(facts.page.is_some_and(|page| page.last && page.entries.len() == 3));
         assert!(facts.views.len() == 4 && facts.views.iter().all(|view| view.granted));
@@ -305,8 +305,11 @@ fn a_full_token_table_recalls_and_then_grants_again() {
             last = mount.make(ROOT, &n.to_string(), Kind::File).await.unwrap();
         }
         assert!(!mount.is_granted(last).await);
+        assert!(mount.is_granted(ROOT).await && farm.mount().await.is_granted(ROOT).await);
         farm.sleep(ms(1000)).await;
-        assert_eq!(mount.recalled.borrow().len(), 16);
+        let recalled = mount.recalled.take();
+        assert!((2..=4).contains(&recalled.len()), "{recalled:?}");
+        assert!(!recalled.contains(&Token::Inode(ROOT)));
         assert!(mount.is_granted(last).await);
     });
 }

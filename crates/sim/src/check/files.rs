@@ -29,6 +29,11 @@ pub fn bytes_are_intact(history: &History) -> Result<(), String> {
     Ok(())
 }
 
+pub fn stay_unchanged_under_shared_locks(history: &History) -> Result<(), String> {
+    let pairs = history.locked_reads.borrow();
+    pairs.iter().find(|it| it.op[0] != it.op[1]).map_or(Ok(()), |it| Err(format!("{it:?}")))
+}
+
 pub fn are_linearizable(history: &History) -> Result<(), String> {
     history.files.borrow().iter().try_for_each(|(ino, events)| {
         let mut steps: Vec<_> = events.iter().filter_map(|event| step(event, events)).collect();

@@ -78,7 +78,7 @@ impl Nemesis {
     }
 
     /// The operator gives up when the faults end.
-    fn as_operator(&self, command: impl Future<Output = ()> + 'static) {
+    pub(super) fn as_operator(&self, command: impl Future<Output = ()> + 'static) {
         let this = self.clone();
         self.world.spawn(async move {
             baton_host::race(this.ended.until(|| this.over.get()), command).await;

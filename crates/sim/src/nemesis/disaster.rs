@@ -70,7 +70,11 @@ impl Nemesis {
         };
         let story = async {
             let loss = self.destroy_disks(&gauges).await?;
-            self.recover_amid_restarts(&loss.nodes).await.map(|()| loss)
+            self.recover_amid_restarts(&loss.nodes).await?;
+            let map = self.check_drain(&loss).await?;
+            let except = Vec::from_iter(map.is_held(loss.drained).then_some(loss.drained));
+            while self.cluster.recovery(&[]).readmit(&except).await == Err(Refused::NoCouncil) {}
+            Ok::<_, Violation>(loss)
         };
         let loss = match race(story, try_join_all(gauges.iter().map(work))).await {
             Either::Left(loss) => loss?,
@@ -95,11 +99,16 @@ impl Nemesis {
         Ok(())
     }
 
-    async fn check_decisions(&self, gauges: &[Gauge], loss: &Loss) -> Result<(), Violation> {
+    async fn check_drain(&self, loss: &Loss) -> Result<ClusterMap, Violation> {
         let map = self.cluster.map().await;
         if map.lets_mount(loss.drained) && map.nodes[&loss.drained].standing != Standing::Removed {
             return Err(Violation::new("decisions", "a drained workstation is admitted again"));
         }
+        Ok(map)
+    }
+
+    async fn check_decisions(&self, gauges: &[Gauge], loss: &Loss) -> Result<(), Violation> {
+        let map = self.check_drain(loss).await?;
         if loss.has_witness && map.snapshot_named(SNAPSHOT) != Some(loss.snapshot) {
             return Err(Violation::new("decisions", "a snapshot has been dropped"));
         }

@@ -21,8 +21,8 @@ pub struct Attributes {
 }
 
 #[derive(Clone, Copy)]
-struct Register {
-    inode: Shared,
+pub struct Register {
+    pub inode: Shared,
     is_extended: bool,
 }
 
@@ -52,6 +52,10 @@ impl Register {
         Ok(Self { inode: Shared { ino, unit: UNIT }, is_extended: program.rng.chance(0.5) })
     }
 
+    pub fn group_of(ino: Ino) -> Self {
+        Self { inode: Shared { ino, unit: UNIT }, is_extended: false }
+    }
+
     async fn set_or_get(self, program: &mut Program, walks: bool) -> Result<(), Errno> {
         match !program.only_watches && program.rng.chance(0.25) {
             true => self.set(program).await,
@@ -59,7 +63,7 @@ impl Register {
         }
     }
 
-    async fn set(self, program: &Program) -> Result<(), Errno> {
+    pub async fn set(self, program: &Program) -> Result<(), Errno> {
         let (start, id, ino) = (program.now(), program.number(), self.inode.ino);
         let outcome = match self.is_extended {
             true => program.mount.set_xattr(ino, cells::fill(id, UNIT, 1)).await,
@@ -71,7 +75,7 @@ impl Register {
         outcome.map(|()| self.inode.mark_saved(program, [place]))
     }
 
-    async fn get(self, program: &Program, walks: bool) -> Result<(), Errno> {
+    pub async fn get(self, program: &Program, walks: bool) -> Result<(), Errno> {
         let (start, ino) = (program.now(), self.inode.ino);
         let row = match self.is_extended {
             true => program.mount.xattr(ino).await.map(|value| cells::parse(&value, UNIT)),

@@ -227,3 +227,21 @@ fn an_unlinked_file_is_freed_though_its_leader_cannot_reach_a_mount() {
         assert_eq!(s.c.stat(ino).await, Err(Errno::STALE));
     });
 }
+
+#[test]
+fn a_link_that_is_cut_one_way_holds_up_neither_requests_nor_recalls_for_long() {
+    for is_from_leader in [true, false] {
+        play(async |s| {
+            let ino = s.quiet_file("f", text("old")).await;
+            s.a.get(ino).await.unwrap();
+            let ends = [[s.leader_of(ino).await], [A]];
+            let [from, to] = if is_from_leader { ends } else { [ends[1], ends[0]] };
+            s.world.partition_one_way(&from, &to);
+            s.within(400 * MILLI, s.b.truncate(ino, 0)).await.unwrap();
+            let file = name("new");
+            let both = join(s.a.make(ROOT, &file, Kind::File, 0), s.a.truncate(ino, 1));
+            let (file, cut) = s.within(400 * MILLI, both).await;
+            assert!(file.is_ok() && cut.is_ok());
+        });
+    }
+}

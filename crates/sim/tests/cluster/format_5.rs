@@ -11,12 +11,18 @@ use std::{
 };
 
 use baton_host::Disk;
-use baton_sim::{Cluster, Mount, Tuning, name};
+use baton_sim::{Cluster, Mount, Tuning, name, picture};
+use baton_snapshot::NotTaken;
 use baton_wire::{
-    Ino, Level, NodeId, decode,
+    Ino, Level, NodeId,
+    admin::FinishUpgrade,
+    decode,
     fs::{Attr, Kind, Timestamp},
+    quota::Rejected,
+    snapshot::Declined,
 };
 use baton_world::World;
+use futures::future::join;
 use tempfile::TempDir;
 
 use crate::script::{MILLI, MINUTE, ROOT, SECOND, big};
@@ -87,6 +93,7 @@ impl Sample {
         // Had a replica been replaced, it would have been compared with a copy of itself.
         assert!(cluster.map().await.nodes.values().all(|info| info.first_serial == 0));
         assert_eq!(cluster.stops(), []);
+        assert_eq!(cluster.map().await.level, Level::SERVED);
     }
 
     /// Each was being renamed from one number to the next, in another directory.
@@ -228,4 +235,74 @@ fn power_cuts_while_disks_of_format_5_are_first_opened_lose_nothing() {
         cluster.world.block_on(sample.assert_whole(&cluster));
         cluster.world.shutdown();
     }
+}
+
+#[test]
+fn an_old_format_is_raised_without_absent_nodes_through_power_cuts() {
+    let sample = Sample::unpack();
+    // The cut follows so many entries: each absent node's level has one, and then the cluster's.
+    for (missing, entries) in [(1, 0), (1, 1), (1, 2), (2, 0), (2, 1), (2, 2), (2, 3)] {
+        let (present, absent) = NODES.split_at(NODES.len() - missing);
+        let cluster = sample.start(sample.world(entries as u64));
+        absent.iter().for_each(|node| cluster.world.kill(*node));
+        let logged = async || {
+            let map = cluster.map().await;
+            let levels = absent.iter().map(|node| map.nodes[node].level).chain([map.level]);
+            levels.filter(|it| *it == Level::SERVED).count()
+        };
+        // As after any blackout, only an operator can go on without two.
+        let carry_on = async || {
+            if missing == 2 {
+                cluster.carry_on(absent).await;
+            }
+        };
+        let trial = async {
+            join(carry_on(), async { while logged().await < entries {} }).await;
+            present.iter().for_each(|node| cluster.world.power_cut(*node));
+            present.iter().for_each(|node| cluster.start(*node));
+            carry_on().await;
+            cluster.until(|status| status.level == Level::SERVED && status.ready).await;
+            sample.assert_each_moved_whole(&cluster.mount(present[0])).await;
+            absent.iter().for_each(|node| cluster.start(*node));
+            sample.assert_whole(&cluster).await;
+        };
+        let ended = cluster.world.block_on(cluster.world.timeout(10 * MINUTE, trial));
+        assert!(ended.is_some(), "stuck without {missing} nodes, after {entries} entries");
+        cluster.world.shutdown();
+    }
+}
+
+#[test]
+fn nothing_is_served_or_raised_while_an_older_release_is_in_touch() {
+    let (sample, old) = (Sample::unpack(), NODES[4]);
+    let world = sample.world(0);
+    let replicas = |world: &World| {
+        let files = NODES.map(|node| contents(world, node)).into_iter().flatten();
+        Vec::from_iter(files.filter(|(path, _)| path.starts_with("shard/")))
+    };
+    let before = replicas(&world);
+    assert!(!before.is_empty());
+    world.install(old, Level::SERVED);
+    let cluster = sample.start(world);
+    cluster.world.block_on(async {
+        cluster.world.sleep(2 * MINUTE).await;
+        let (map, reader) = (cluster.map().await, cluster.snapshots().await);
+        assert_eq!(map.level, Level::FIRST);
+        assert!(map.sessions.values().all(|it| it.incarnation == it.expired_through));
+        assert!(replicas(&cluster.world) == before);
+        assert_eq!(reader.take("early").await, Err(NotTaken::Declined(Declined::OldLevel)));
+        assert_eq!(cluster.accountant().set(ROOT, |_| ()).await, Err(Rejected::OldLevel.into()));
+
+        cluster.world.install(old, Level::NEWEST);
+        cluster.restart(old);
+        sample.assert_whole(&cluster).await;
+        let mount = cluster.mount(NODES[1]);
+        let ino = child(&mount, child(&mount, ROOT, "tree").await, "patched").await;
+        let (bytes, snapshot) =
+            (mount.get(ino).await.unwrap(), reader.take("first").await.unwrap());
+        cluster.ask(FinishUpgrade(Level::NEWEST)).await.unwrap();
+        mount.truncate(ino, 0).await.unwrap();
+        assert!(picture(&reader, snapshot).await.unwrap()["/tree/patched"].bytes == bytes);
+    });
+    cluster.world.shutdown();
 }

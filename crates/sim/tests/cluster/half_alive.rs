@@ -144,6 +144,27 @@ fn a_lock_is_free_once_it_has_been_closed_on_such_a_node() {
 }
 
 #[test]
+fn a_lock_is_free_once_it_has_been_closed_though_its_unlock_takes_seconds() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let flock = Lock { family: LockFamily::Flock, ..whole_file(1, LockMode::Exclusive) };
+        let [holder, rival] =
+            [s.a.open(ino, false).await, s.b.open(ino, false).await].map(Result::unwrap);
+        s.a.lock(holder, flock, SECOND).await.unwrap();
+        s.intercept(Verdict::Hold, |packet| {
+            let change = packet.request::<Submit>().map(|submit| submit.change);
+            matches!(change, Some(Change::Lock { lock, .. }) if lock.mode == LockMode::Unlock)
+        });
+        s.a.close(holder).await.unwrap();
+        let deliver = async {
+            s.world.sleep(3 * SECOND).await;
+            s.release();
+        };
+        assert_eq!(join(s.b.lock(rival, flock, Duration::ZERO), deliver).await.0, Ok(()));
+    });
+}
+
+#[test]
 fn a_shard_that_such_a_node_cannot_give_up_counts_as_unavailable() {
     /// The method of `Offer`, which is private to the shards.
     const OFFER: u16 = 604;

@@ -1,5 +1,6 @@
 //! Rebuilds, growth and retirement, while one workstation keeps writing and another reads back.
 
+mod parking;
 mod sickness;
 
 use std::{

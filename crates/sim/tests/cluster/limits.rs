@@ -99,15 +99,17 @@ async fn expect_refusals(stage: &Stage, liar: &Rpc, ino: Ino) {
         Query::Push { ino, what: Lasting::Owner },
     ];
     let asks = queries.map(|query| Request::Ask(Ask { header, confirm: false, query }));
-    let submit =
-        |(change, seq)| Request::Submit(Submit { header, seq, change, premises: Vec::new() });
+    let submit = |(change, seq)| {
+        Request::Submit(Submit { header, seq, change, premises: Vec::new(), user: None })
+    };
     for request in changes(ino).into_iter().zip(1000..).map(submit).chain(asks) {
         let leader = stage.leader_of(ROOT).await;
         let direct = match &request {
             Request::Ask(ask) => liar.call(leader, ask, MINUTE).await,
             Request::Submit(submit) => liar.call(leader, submit, MINUTE).await,
         };
-        let (relay, detour) = (NodeId((leader.0 + 1) % 5), Detour { leader, request });
+        let (relay, detour) =
+            (NodeId((leader.0 + 1) % 5), Detour { leader, request, is_hedge: false });
         for answer in [direct, liar.call(relay, &detour, MINUTE).await] {
             assert_eq!(answer.unwrap().unwrap().outcome, Err(Errno::ROFS), "{detour:?}");
         }

@@ -1,5 +1,6 @@
 //! Which files a miss brings with it.
 
+use baton_client::Access;
 use baton_sim::name;
 use baton_wire::{Call, Ino, fs::Kind, shard::Ask, store::ReadBlocks};
 use baton_world::Verdict;
@@ -59,5 +60,75 @@ fn prefetch_leaves_a_file_that_is_being_written_alone() {
         let writer = s.a.open(files[2], true).await.unwrap();
         s.a.write(files[2], writer, 0, big(1)).await.unwrap();
         assert_eq!(prefetched_after(s, files[0]).await, 1);
+    });
+}
+
+#[test]
+fn a_file_that_this_mount_has_written_brings_its_neighbours_too() {
+    play_once(0, async |s| {
+        let (dir, mut files) =
+            (s.b.make(ROOT, &name("dir"), Kind::Dir, 0).await.unwrap(), Vec::new());
+        s.b.list(dir).await.unwrap();
+        for number in 0..6 {
+            let data = vec![7; 200 << 10].into();
+            files.push(s.b.put(dir, &name(&number.to_string()), 0, data).await.unwrap());
+        }
+        s.world.sleep(10 * SECOND).await;
+        assert_eq!(prefetched_after(s, files[0]).await, 5);
+    });
+}
+
+/// How many reads have to wait, if `b` reads a page of each of a directory's files in turn.
+async fn waits_for_pages(s: &Stage, offset: u64) -> usize {
+    let (dir, mut files) = (s.a.make(ROOT, &name("dir"), Kind::Dir, 0).await.unwrap(), Vec::new());
+    for number in 0..20 {
+        let data = vec![number; 900 << 10].into();
+        files.push(s.a.put(dir, &name(&number.to_string()), 0, data).await.unwrap());
+    }
+    s.world.sleep(10 * SECOND).await;
+    s.b.list(dir).await.unwrap();
+    let (client, mut waits) = (s.b.client(), 0);
+    for (number, file) in (0..).zip(files) {
+        let (_, handle) =
+            client.open(file, Access { read: true, ..Access::default() }).await.unwrap();
+        let began = s.world.now();
+        assert_eq!(client.read(handle, offset, 4096).await.unwrap().concat(), [number; 4096]);
+        waits += usize::from(s.world.now() > began);
+        client.release(handle).await;
+        // The program is at work, so there is no pause to prefetch in.
+        for _ in 0..5 {
+            client.note_use();
+            s.world.sleep(MILLI).await;
+        }
+    }
+    waits
+}
+
+#[test]
+fn a_scan_of_headers_waits_only_for_the_first_few_and_tiles_bring_no_others() {
+    play_once(0, async |s| assert_eq!(waits_for_pages(s, 0).await, 3));
+    play_once(0, async |s| assert!(waits_for_pages(s, 512 << 10).await > 10));
+}
+
+/// Makes a directory of files that have extended attributes, and has `b` look in it.
+async fn files_with_xattrs(s: &Stage) -> Vec<Ino> {
+    let (dir, mut files) = (s.a.make(ROOT, &name("dir"), Kind::Dir, 0).await.unwrap(), Vec::new());
+    for number in 0..6 {
+        let data = vec![7; 200 << 10].into();
+        let file = s.a.put(dir, &name(&number.to_string()), 0, data).await.unwrap();
+        s.a.set_xattr(file, "list".into()).await.unwrap();
+        files.push(file);
+    }
+    s.world.sleep(10 * SECOND).await;
+    s.b.lookup(dir, &name("0")).await.unwrap();
+    files
+}
+
+#[test]
+fn a_file_whose_extended_attributes_were_fetched_still_brings_its_neighbours() {
+    play_once(0, async |s| {
+        let files = files_with_xattrs(s).await;
+        s.b.xattrs(files[0]).await.unwrap();
+        assert!(prefetched_after(s, files[0]).await > 0);
     });
 }

@@ -167,7 +167,10 @@ fn renames_links_and_restores_across_the_edge_of_a_quota_are_counted_or_refused(
         stage.b.rename((ROOT, &name("b")), (top, &name("a")), RenameMode::Exchange).await.unwrap();
         stage.a.link(b, top, &name("twin")).await.unwrap();
 
-        stage.shift(ROOT, "tree", top).await.unwrap();
+        assert_eq!(stage.shift(ROOT, "tree", top).await, Err(Errno::DQUOT));
+        stage.mkdir(top, "tree").await;
+        let (from, to) = ((ROOT, &name("tree")), (top, &name("tree")));
+        stage.b.rename(from, to, RenameMode::Exchange).await.unwrap();
         stage.check_counts().await;
         assert_eq!(stage.a.make(tree, &name("g"), Kind::Fifo, 0).await, Err(Errno::DQUOT));
         for label in ["tree", "copy"] {

@@ -22,7 +22,7 @@ use baton_wire::{
     fs::{Kind, Name, RenameMode},
     map::{ClusterMap, Seats, Standing, VOTERS},
     recovery::Mend,
-    timing::ORPHAN_GRACE,
+    timing::{LEASE, ORPHAN_GRACE},
 };
 use baton_world::{DiskFaults, Envelope, Verdict};
 
@@ -65,7 +65,20 @@ async fn try_recover(cluster: &Cluster, lost: &[NodeId]) -> Result<Damage, Refus
     cluster.recovery(lost).carry_out(&damage).await.map(|_| damage)
 }
 
+/// Also lets the workstations in, as the runbook does.
 async fn recover(cluster: &Cluster, lost: &[NodeId]) -> Damage {
+    let damage = recover_and_admit_nobody(cluster, lost).await;
+    readmit(cluster, &[]).await;
+    damage
+}
+
+async fn readmit(cluster: &Cluster, except: &[NodeId]) {
+    if !cluster.recovery(&[]).readmit(except).await.unwrap().is_empty() {
+        cluster.world.sleep(LEASE + SECOND).await;
+    }
+}
+
+async fn recover_and_admit_nobody(cluster: &Cluster, lost: &[NodeId]) -> Damage {
     let damage = try_recover(cluster, lost).await.unwrap();
     let serving = cluster.world.timeout(30 * SECOND, cluster.until(|status| status.ready));
     assert!(serving.await.is_some(), "{:?}", cluster.status().await);

@@ -74,7 +74,11 @@ fn a_mount_cannot_end_another_nodes_session() {
     play_once(0, async |s| {
         let rpc =
             baton_rpc::Rpc::new(s.world.host(baton_wire::NodeId(99), baton_wire::Role::Mount));
-        let leave = Leave { session: SessionId { node: A, incarnation: 1 }, is_purged: true };
+        let leave = Leave {
+            session: SessionId { node: A, incarnation: 1 },
+            is_purged: true,
+            holds_nothing: false,
+        };
         let leader = s.status().await.council_leader;
         rpc.host().introduce(leader, &s.map().await.nodes[&leader].endpoint);
         assert!(rpc.call(leader, &leave, HOLD * 2).await.unwrap().is_err());

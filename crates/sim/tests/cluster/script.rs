@@ -2,12 +2,12 @@
 
 use std::{ops::Deref, time::Duration};
 
-use baton_sim::{Cluster, Mount, name};
+use baton_sim::{Cluster, Job, Mount, Plan, Trouble, Tuning, name, run};
 use baton_wire::{
-    Ino, NodeId,
+    Ino, Level, NodeId,
     fs::{Kind, Lock, LockFamily, LockMode},
 };
-use baton_world::{Envelope, Verdict};
+use baton_world::{Envelope, Verdict, World};
 use bytes::Bytes;
 
 pub const ROOT: Ino = Ino::ROOT;
@@ -41,6 +41,27 @@ pub fn play_once(seed: u64, script: impl AsyncFn(&Stage)) {
     assert_eq!(perform(seed, script), []);
 }
 
+/// The founders run a release of this level, and so the cluster stays at it.
+pub fn play_at(level: Level, script: impl AsyncFn(&Stage)) {
+    let (world, racks) = (World::new(0), (0..5).map(|node| format!("rack-{node}")).collect());
+    (0..5).for_each(|node| world.install(NodeId(node), level));
+    level.set_release();
+    let cluster = Cluster::found_in(world, 0, racks, Tuning::Shipped);
+    assert_eq!(cluster.world.block_on(cluster.map()).level, level);
+    assert_eq!(perform_on(cluster, script), []);
+}
+
+/// Runs a job that no seed draws by itself, in calm, among faults and reloads, and across an upgrade.
+pub fn run_in_all_weathers(job: Job) {
+    let troubles =
+        [Trouble::Calm, Trouble::Chaos, Trouble::Upgrade, Trouble::Failures, Trouble::NewRelease];
+    for (seed, trouble) in (0..20).zip(troubles.into_iter().cycle()) {
+        let plan =
+            Plan { jobs: vec![(job, 4)], trouble, tuning: Tuning::Shipped, ..Plan::new(seed) };
+        assert_eq!(run(&plan).violations, [], "seed {seed}, {trouble:?}");
+    }
+}
+
 /// For a script that makes roles give up.
 pub fn play_damaging(script: impl AsyncFn(&Stage)) {
     perform(0, script);
@@ -48,8 +69,18 @@ pub fn play_damaging(script: impl AsyncFn(&Stage)) {
 
 /// Gives the roles that gave up.
 fn perform(seed: u64, script: impl AsyncFn(&Stage)) -> Vec<(NodeId, String)> {
+    let seed = seed + seed_offset();
     println!("seed {seed}");
-    let cluster = Cluster::new(seed, 5);
+    perform_on(Cluster::new(seed, 5), script)
+}
+
+/// `BATON_SEED_OFFSET` gives scripts other histories, as any change to a message's size does.
+fn seed_offset() -> u64 {
+    let parse = |text: String| text.parse().expect("BATON_SEED_OFFSET is a number");
+    std::env::var("BATON_SEED_OFFSET").map_or(0, parse)
+}
+
+fn perform_on(cluster: Cluster, script: impl AsyncFn(&Stage)) -> Vec<(NodeId, String)> {
     let [a, b, c] = [(); 3].map(|()| cluster.mount(cluster.add(None)));
     let stage = Stage { cluster, a, b, c };
     stage.world.run_for(SECOND);
@@ -80,6 +111,13 @@ impl Stage {
     pub fn release(&self) {
         self.world.clear_filter();
         self.world.release_held();
+    }
+
+    /// Gives how many requests the mount has sent to shards during the work.
+    pub async fn requests_of(&self, mount: &Mount, work: impl Future<Output = ()>) -> u64 {
+        let before = mount.client().shard_traffic().requests;
+        work.await;
+        mount.client().shard_traffic().requests - before
     }
 
     /// Makes a file in the root, and waits until it is quiet enough for tokens to be granted.

@@ -2,7 +2,7 @@
 
 use baton_sim::{
     ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, DISASTERS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan,
-    STRAINS, TURMOILS, TURNOVERS, UPGRADES, UPHEAVALS, run,
+    STARVATIONS, STRAINS, TURMOILS, TURNOVERS, UPGRADES, UPHEAVALS, run,
 };
 use baton_testkit::seed;
 
@@ -67,6 +67,11 @@ fn some_operations_pass() {
 #[test]
 fn some_strains_pass() {
     pass(STRAINS.take(16));
+}
+
+#[test]
+fn some_starvations_pass() {
+    pass(STARVATIONS.take(12));
 }
 
 #[test]

@@ -11,13 +11,19 @@ use baton_wire::{
 use baton_world::DiskFaults;
 use bytes::Bytes;
 
-use crate::script::{MINUTE, ROOT, SECOND, Stage, play_once};
+use crate::{
+    feed::catch_up,
+    script::{MINUTE, ROOT, SECOND, Stage, play_once},
+};
 
 const NAMES: usize = 41;
 /// Both those that are kept in a shard and those that need a chunk.
 const SIZES: [usize; 4] = [500, 6000, 40_000, 300_000];
 /// What a disk may keep beyond what it began with. Logs and tables keep some room to grow into.
 const KEPT_MAX: u64 = 3 << 20;
+
+/// And for each event that the feed has, whose bound is tested with it.
+const EVENT_MAX: u64 = 80;
 
 fn used(stage: &Stage) -> [u64; 5] {
     [0, 1, 2, 3, 4].map(|node| {
@@ -70,7 +76,10 @@ fn after_an_hour_of_churn_and_deleting_everything_disk_use_is_near_its_start() {
         let after = used(stage);
         println!("wrote {written}; used {start:?}, then {before:?}, then {after:?}");
         assert!(written > 100 * KEPT_MAX, "too little was written to show a leak");
-        assert!(start.iter().zip(after).all(|(start, after)| after < start + KEPT_MAX));
+        let (events, _) = catch_up(stage, Default::default(), &mut Default::default()).await;
+        let kept_max = KEPT_MAX + EVENT_MAX * events.len() as u64;
+        println!("{} events", events.len());
+        assert!(start.iter().zip(after).all(|(start, after)| after < start + kept_max));
         stage.heal_and_check(MINUTE).await.unwrap();
     });
 }

@@ -60,8 +60,7 @@ fn a_transient_mount_that_leaves_each_second_delays_nobody_and_leaves_the_map_no
         let entries = stage.entries_of_an_idle_shard().await - entries_before;
         let (early, last) = (maps[20], maps[maps.len() - 1]);
         println!("{entries} entries; bytes and placement version went from {early:?} to {last:?}");
-        // A fence, its release, and the mark of calm that follows any entry.
-        assert!(entries <= 3 * VISITS + 20, "{entries}");
+        assert!(entries <= 20, "{entries}");
         assert!(last.0 < early.0 + 100 && last.1 == early.1);
     });
 }

@@ -52,8 +52,14 @@ fn a_node_cannot_act_in_anothers_session() {
     play(async |stage| {
         let ino = stage.b.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
         let (session, thief) = (session_of(stage, NodeId(6)).await, steal(stage, A, Role::Mount));
-        assert!(council_refuses(&thief, Renew { session, have: 0, acknowledged: u64::MAX }).await);
-        ask_all(&thief, &Leave { session, is_purged: true }).await;
+        assert!(
+            council_refuses(
+                &thief,
+                Renew { session, have: 0, acknowledged: u64::MAX, lag: Default::default() }
+            )
+            .await
+        );
+        ask_all(&thief, &Leave { session, is_purged: true, holds_nothing: false }).await;
         assert!(!stage.map().await.has_expired(session));
 
         let header = Header {
@@ -68,10 +74,13 @@ fn a_node_cannot_act_in_anothers_session() {
         let change =
             Change::Remove { dir, name: name("f"), directory: false, victim: None, caller };
         let (submit, leader) = (
-            Submit { header, seq: 1000, change, premises: Vec::new() },
+            Submit { header, seq: 1000, change, premises: Vec::new(), user: None },
             stage.leader_of(ROOT).await,
         );
-        assert!(is_refused(&thief, Detour { leader, request: submit.clone().into() }).await);
+        assert!(
+            is_refused(&thief, Detour { leader, request: submit.clone().into(), is_hedge: false })
+                .await
+        );
         assert!(is_refused(&thief, submit).await);
 
         let trios = stage.map().await.trios.into_keys();

@@ -1,7 +1,7 @@
 //! Vacating the places of chunks that have left the index, and giving their space back.
 //!
 //! Giving space back makes the file system discard blocks, which can hold up every sync on the disk
-//! for seconds. So it waits for a lull in the writes if it can. See `journal/stalled-streams.md`.
+//! for seconds. So it waits for a lull in the writes if it can. See `journal/decisions/speed/stalled-streams.md`.
 
 use std::{
     io::{self, ErrorKind},

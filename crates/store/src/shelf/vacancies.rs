@@ -2,7 +2,7 @@
 //!
 //! Overwriting costs the file system much less than appending here and punching there: no blocks
 //! to allocate or discard, and nothing to sync but the bytes. A farm that replaces its frames as
-//! fast as it writes them does little else. See `journal/chunk-layout.md`.
+//! fast as it writes them does little else. See `journal/decisions/design/chunk-layout.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

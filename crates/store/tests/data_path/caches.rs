@@ -262,3 +262,23 @@ fn readers_that_are_sent_to_each_other_do_not_wait_for_each_other() {
     let slowest = farm.world.block_on(join_all(readers));
     assert!(slowest.iter().all(|took| *took < ms(500)), "{slowest:?}");
 }
+
+#[test]
+fn among_many_stores_a_lone_reader_keeps_to_an_open_connection_and_several_use_every_holder() {
+    let farm = Farm::new(1, 40, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(60, 64 * KIB);
+    let mount = farm.mount(NodeId(3));
+    let asked = Rc::new(RefCell::new(BTreeMap::<NodeId, usize>::new()));
+    let tally = asked.clone();
+    farm.world.set_filter(move |envelope| {
+        if envelope.reply::<ReadBlocks>().is_some() {
+            *tally.borrow_mut().entry(envelope.from.node).or_default() += 1;
+        }
+        Verdict::Pass
+    });
+    mount.assert_reads(&written[..20]);
+    assert_eq!(asked.take().len(), 1);
+    let reads = written[20..].iter().map(|(chunk, _)| mount.chunks.get(*chunk, 0, chunk.len));
+    assert!(farm.world.block_on(join_all(reads)).iter().all(Result::is_ok));
+    assert_eq!(asked.take().len(), 3);
+}

@@ -56,6 +56,8 @@ pub struct Farm {
     pub world: World,
     pub script: Rc<Script>,
     pub admin: Rpc,
+    /// For the stores that are started from now on.
+    pub config: RefCell<baton_store::Config>,
     incarnation: Cell<u32>,
 }
 
@@ -100,7 +102,8 @@ impl Farm {
     pub fn new(seed: u64, nodes: u32, trios: &[[u32; 3]]) -> Self {
         let (world, script) = (World::new(seed), Rc::<Script>::default());
         let admin = Rpc::new(world.host(HEAD, Role::Admin));
-        let farm = Self { world, script, admin, incarnation: Cell::new(0) };
+        let farm =
+            Self { world, script, admin, config: RefCell::default(), incarnation: Cell::new(0) };
         farm.script.edit(|map| {
             let info = NodeInfo { stores: true, capacity: 1 << 40, ..NodeInfo::default() };
             map.nodes = (0..nodes).map(|node| (NodeId(node), info.clone())).collect();
@@ -126,7 +129,7 @@ impl Farm {
     pub fn start(&self, node: u32) {
         self.start_agent(NodeId(node));
         let host = self.world.host(NodeId(node), Role::Store);
-        let store = baton_store::run(host.clone(), baton_store::Config::default());
+        let store = baton_store::run(host.clone(), self.config.borrow().clone());
         host.spawn(async { drop(store.await) });
     }
 
@@ -282,7 +285,7 @@ impl Script {
     }
 }
 
-fn add_trio(map: &mut ClusterMap, members: [NodeId; 3]) {
+pub fn add_trio(map: &mut ClusterMap, members: [NodeId; 3]) {
     let members = members.map(|node| TrioMember { node, complete: true }).to_vec();
     let info = TrioInfo { epoch: 1, members, ..TrioInfo::default() };
     map.trios.insert(TrioId(map.trios.len() as u32), info);

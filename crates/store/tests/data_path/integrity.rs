@@ -141,3 +141,26 @@ fn the_scrub_of_a_store_that_keeps_restarting_reaches_the_last_chunk() {
     }
     farm.assert_three_copies(&written[3000..]);
 }
+
+/// An idle store's pass takes 8 s, and begins after 45.
+#[test]
+fn the_scrub_gives_way_to_programs_and_still_ends() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let mount = farm.mount(HEAD);
+    mount.write(1000, KIB);
+    let bookmark_after = |seconds| {
+        for _ in 0..seconds {
+            mount.write(1, KIB);
+            farm.world.run_for(secs(1));
+        }
+        farm.world.disk(NodeId(0)).open("store/scrub", false).map(|file| {
+            let mut record = vec![0; file.size().unwrap() as usize];
+            file.read_at(&mut record, 0).unwrap();
+            record
+        })
+    };
+    let [under_way, later, ended, resting] =
+        [80, 20, 120, 20].map(|it| bookmark_after(it).unwrap());
+    assert!(under_way != later, "the pass had ended");
+    assert!(ended == resting, "the pass has not ended");
+}

@@ -7,5 +7,7 @@ mod integrity;
 mod prefetch;
 mod reads;
 mod rebuild;
+mod rebuild_cost;
 mod space;
+mod streams;
 mod writes;

@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use baton_chunks::{Config, Nearness};
-use baton_wire::NodeId;
+use baton_wire::{NodeId, store::ReadBlocks};
 use baton_world::{Verdict, Weather};
 
 use crate::farm::*;
@@ -178,4 +178,92 @@ fn what_the_kernel_takes_is_fetched_once_and_kept_here_only_if_it_is_missed_agai
     farm.world.run_for(secs(1));
     assert_eq!(read_tiles(&farm, &mount, &written, 12), Duration::ZERO);
     assert_eq!(mount.kernel.blocks.get(), 60);
+}
+
+/// The same among so many mounts that each one's advance is 4 MiB. The kernel takes what it is offered.
+fn textures_in_a_large_farm(
+    count: usize,
+    round_trip: Duration,
+) -> (Farm, Mount, Vec<Written>, Rc<Cell<usize>>) {
+    let (farm, mount, written, received) = textures(count, round_trip);
+    let sessions = (1000..1000 + 4096).map(|node| (NodeId(node), Default::default()));
+    farm.script.edit(|map| map.sessions.extend(sessions));
+    farm.world.run_for(secs(1));
+    mount.kernel.takes.set(true);
+    (farm, mount, written, received)
+}
+
+/// Suggests them all, and then in each of some tasks opens all that have come. Gives how many MiB that brings.
+fn mib_after_tasks(
+    round_trip: Duration,
+    mut after_open: impl FnMut(&Farm, &Mount, &Written),
+) -> usize {
+    let (farm, mount, written, _) = textures_in_a_large_farm(60, round_trip);
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    for _ in 0..4 {
+        farm.world.run_for(secs(2));
+        let hits = written.iter().filter(|(chunk, _)| mount.chunks.note_open(*chunk));
+        hits.for_each(|texture| after_open(&farm, &mount, texture));
+    }
+    farm.world.run_for(secs(2));
+    mount.kernel.blocks.get() as usize / 32
+}
+
+#[test]
+fn right_guesses_earn_more_by_the_waits_that_they_save() {
+    assert_eq!(mib_after_tasks(ms(3), |_, _, _| {}), 60);
+    let on_a_quick_network = mib_after_tasks(Duration::from_micros(100), |_, _, _| {});
+    assert!((4..10).contains(&on_a_quick_network), "{on_a_quick_network}");
+}
+
+#[test]
+fn guesses_that_nobody_opens_earn_nothing() {
+    let (farm, mount, written, received) = textures_in_a_large_farm(20, ms(3));
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    farm.world.run_for(secs(10));
+    assert!((3 * MIB..6 * MIB).contains(&received.get()), "{}", received.get());
+}
+
+#[test]
+fn guesses_that_the_kernel_has_lost_earn_nothing() {
+    let miss = |farm: &Farm, mount: &Mount, texture: &Written| {
+        read_tiles(farm, mount, std::slice::from_ref(texture), 5);
+    };
+    let mib = mib_after_tasks(ms(3), miss);
+    assert!(mib < 10, "{mib}");
+}
+
+#[test]
+fn a_popular_files_new_chunk_waits_for_no_credit_and_no_other_guess() {
+    let (farm, mount, written, _) = textures_in_a_large_farm(20, ms(3));
+    let ((successor, _), others) = written.split_last().unwrap();
+    others.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Chunk));
+    farm.world.run_for(secs(2));
+    let before = mount.kernel.blocks.get();
+    mount.chunks.suggest(*successor, Nearness::Successor);
+    farm.world.run_for(secs(2));
+    assert_eq!(mount.kernel.blocks.get(), before + 32);
+    assert!(mount.chunks.note_open(*successor));
+}
+
+#[test]
+fn a_crowd_that_prefetches_a_chunk_gets_it_mostly_from_itself() {
+    let farm = Farm::new(1, 203, &[[0, 1, 2]]);
+    let (chunk, _) = farm.mount(HEAD).write(1, 256 * KIB).remove(0);
+    let mounts: Vec<_> = (3..203).map(|n| farm.mount_with(NodeId(n), Config::default())).collect();
+    let from_stores = Rc::new(Cell::new(0));
+    let count = from_stores.clone();
+    farm.world.set_filter(move |envelope| {
+        count.set(count.get() + usize::from(matches!(envelope.reply::<ReadBlocks>(), Some(Ok(_)))));
+        Verdict::Pass
+    });
+    for mount in &mounts {
+        mount.kernel.takes.set(true);
+        mount.chunks.suggest(chunk, Nearness::Successor);
+        farm.world.run_for(ms(5));
+    }
+    farm.world.run_for(secs(1));
+    assert!(mounts.iter().all(|mount| mount.kernel.blocks.get() == 8));
+    // Each holder serves eight, and the two that it sends to each of them: those had not heard of a crowd.
+    assert!(from_stores.get() <= 3 * 24, "{}", from_stores.get());
 }

@@ -7,6 +7,7 @@ use baton_wire::{
     Role,
     activity::{Activity, BUCKETS, ShardTraffic, Times, Work},
     admin::{NodeStatus, Status},
+    map::ClusterMap,
     snapshot::Summary,
 };
 use num_traits::AsPrimitive;
@@ -75,7 +76,7 @@ fn resident_bytes() -> Option<u64> {
 }
 
 /// What the council knows, which is the same from whichever node it is asked.
-pub fn of_cluster(status: &Status) -> String {
+pub fn of_cluster(status: &Status, map: &ClusterMap) -> String {
     let mut page = Page::default();
     let nodes = |which: fn(&NodeStatus) -> bool| status.nodes.iter().filter(|it| which(it)).count();
     let figures = [
@@ -90,6 +91,7 @@ pub fn of_cluster(status: &Status) -> String {
             "Storage nodes out of touch.",
             nodes(|it| it.info.stores && it.info.silent),
         ),
+        ("baton_slow_nodes", "Nodes that are set aside as slow.", nodes(|node| node.info.is_slow)),
         ("baton_full_nodes", "Nodes with no room for data.", nodes(|node| node.info.full)),
         (
             "baton_scrub_overdue_nodes",
@@ -111,6 +113,11 @@ pub fn of_cluster(status: &Status) -> String {
         "1 while full disks stop the schedule.",
         u8::from(lacks_room),
     );
+    let now = clock_gettime(ClockId::Realtime).tv_sec;
+    let lags = baton_mirror::lags(map).into_iter();
+    let lags = lags.map(|(id, time)| labelled(gauge((now - time.secs).max(0)), &[("mirror", &id)]));
+    let help = "The age of the last snapshot that a mirror has all of.";
+    page.add("baton_mirror_lag_seconds", MetricType::GAUGE, help, lags);
     page.gauge("baton_rebuild_bytes", "Still to be copied.", status.bytes_to_copy);
     let known = status.unverified().filter(|unverified| !unverified.may_be_older);
     page.gauge(
@@ -141,7 +148,7 @@ impl Page {
         family.set_help(help.into());
         family.set_field_type(kind);
         family.set_metric(Vec::from_iter(metrics));
-        self.0.push(family);
+        self.0.extend(Some(family).filter(|it| !it.get_metric().is_empty()));
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {

@@ -87,6 +87,7 @@ fn fuzz_shard_records_and_messages() {
         values!(bytes => Command, records::Born<Inode>, records::Xattrs, (Name, baton_wire::fs::Entry), Data,
             change::Receipt, locks::Locks, locks::Waiter, intents::Intent, sessions::Expiries, sessions::Floors);
         calls!(bytes => peer::Sight, peer::Propose, peer::Finish, peer::Resolve, peer::Relayed, peer::Offer);
-        values!(bytes => peer::Cramped);
+        calls!(bytes => peer::RecallAll, peer::CensusOfAll);
+        values!(bytes => peer::Cramped, peer::OpenFiles);
     });
 }

@@ -2,7 +2,7 @@
 //!
 //! A switch exists only at compile time, so none can reach the shipped binary. Each is off because
 //! it breaks a promise, and all that it gains is proof that a check notices: at the last count,
-//! seeds caught ten of them within 800 seeds each (journal/simulator.md). Turn them on only through
+//! seeds caught ten of them within 800 seeds each (journal/decisions/testing/simulator.md). Turn them on only through
 //! this command, after a change to the simulator or its checks.
 
 use std::{env, process::Command};

@@ -10,6 +10,7 @@ use baton_wire::{
     map::Quota,
     quota::{SetQuota, WantAccounts},
     store::Ping,
+    transient::FORGET_AFTER,
 };
 
 use super::*;
@@ -28,7 +29,7 @@ async fn decide_and_lose<T>(cluster: &Cluster, decisions: impl Future<Output = T
     if try_recover(cluster, lost).await == Err(Refused::TooFewNodes) {
         join(cluster).await;
     }
-    recover(cluster, lost).await;
+    recover_and_admit_nobody(cluster, lost).await;
     cluster.world.sleep(3 * SECOND).await;
     outcome
 }
@@ -83,6 +84,7 @@ fn recovery_keeps_the_decisions_that_any_survivor_had_heard_of() {
         let listed = cluster.snapshots().await.children(Frozen { snapshot, ino: shot }).await;
         assert_eq!(listed.map(|children| children.len()), Ok(1));
         assert!(map.quota_on(shot).is_some());
+        readmit(cluster, &[]).await;
         [stolen, away].into_iter().for_each(|node| cluster.start(node));
         assert_eq!(write_on(cluster, reader).await, Some(Err(Errno::ROFS)));
         assert_eq!(write_on(cluster, stolen).await, None);
@@ -106,6 +108,8 @@ fn recovery_gives_no_workstation_rights_that_only_the_lost_nodes_knew_it_to_lack
         };
         let reader = decide_and_lose(cluster, decisions).await;
 
+        assert_eq!(write_on(cluster, working).await, Some(Err(Errno::IO)));
+        readmit(cluster, &[stolen, dismissed, away]).await;
         assert_eq!(write_on(cluster, working).await, Some(Ok(())));
         for node in [stolen, dismissed, reader, away] {
             cluster.restart(node);
@@ -191,12 +195,15 @@ fn a_transient_mount_that_has_stayed_up_goes_on_after_a_recovery_from_a_stored_m
             node
         };
         let node = decide_and_lose(cluster, arrival).await;
+        cluster.world.sleep(FORGET_AFTER + MINUTE).await;
+        readmit(cluster, &[]).await;
         assert_eq!(write_on(cluster, node).await, Some(Ok(())));
     });
 }
 
-/// Says whether a workstation can write that stayed mounted, and was drained while it was cut off.
-async fn drain_one_that_is_cut_off(cluster: &Cluster) -> bool {
+/// Drains a workstation that has stayed mounted while it is cut off, and expects a recovery to keep it out. Gives
+/// it, and those that the operator is told had been drained.
+async fn drain_one_that_is_cut_off(cluster: &Cluster) -> (NodeId, Vec<NodeId>) {
     let stolen = add_workstation(cluster, false).await;
     let seats = nodes_of(&cluster.map().await.council);
     cluster.world.isolate(&[stolen, seats[3], seats[4]]);
@@ -205,25 +212,82 @@ async fn drain_one_that_is_cut_off(cluster: &Cluster) -> bool {
     cluster.world.sleep(2 * SECOND).await;
     destroy(cluster, &seats[..3]);
     cluster.world.heal();
+    let drained = cluster.recovery(&seats[..3]).assess().await.unwrap().drained;
     if try_recover(cluster, &seats[..3]).await == Err(Refused::TooFewNodes) {
         join(cluster).await;
     }
-    recover(cluster, &seats[..3]).await;
+    recover_and_admit_nobody(cluster, &seats[..3]).await;
     cluster.world.sleep(3 * SECOND).await;
-    write_on(cluster, stolen).await == Some(Ok(()))
+    assert_ne!(write_on(cluster, stolen).await, Some(Ok(())));
+    (stolen, drained)
 }
 
 #[test]
 fn recovery_keeps_a_drain_that_only_another_workstation_had_heard_of() {
     tell(0, 5, async |cluster| {
         let witness = add_workstation(cluster, false).await;
-        assert!(!drain_one_that_is_cut_off(cluster).await);
+        let (stolen, drained) = drain_one_that_is_cut_off(cluster).await;
+        assert_eq!(drained, [stolen]);
+        readmit(cluster, &drained).await;
         assert_eq!(write_on(cluster, witness).await, Some(Ok(())));
+        assert_ne!(write_on(cluster, stolen).await, Some(Ok(())));
     });
 }
 
-/// An open bug: nothing that is left tells it from one that was not drained.
 #[test]
 fn recovery_keeps_a_drain_that_no_survivor_had_heard_of() {
-    tell(0, 5, async |cluster| assert!(!drain_one_that_is_cut_off(cluster).await));
+    tell(0, 5, async |cluster| drop(drain_one_that_is_cut_off(cluster).await));
+}
+
+#[test]
+fn recovery_keeps_a_drain_that_most_storage_nodes_were_away_for() {
+    tell(0, 8, async |cluster| {
+        let stolen = add_workstation(cluster, false).await;
+        let lost = three_seats(&cluster.map().await);
+        let away = Vec::from_iter(cluster.nodes().into_iter().filter(|it| !lost.contains(it)));
+        away.iter().for_each(|node| cluster.world.power_cut(*node));
+        cluster.world.sleep(20 * SECOND).await;
+        drain(cluster, stolen).await;
+        destroy(cluster, &lost);
+        away.iter().for_each(|node| cluster.start(*node));
+        recover_and_admit_nobody(cluster, &lost).await;
+        assert_eq!(write_on(cluster, stolen).await, None);
+    });
+}
+
+#[test]
+fn one_step_lets_400_workstations_in_after_a_recovery() {
+    tell(0, 8, async |cluster| {
+        let nodes = Vec::from_iter((100..500).map(NodeId));
+        for &node in &nodes {
+            cluster.ask(Invite { node, endpoint: String::new() }).await;
+        }
+        let lost = three_seats(&cluster.map().await);
+        destroy(cluster, &lost);
+        assert_eq!(recover_and_admit_nobody(cluster, &lost).await.held, nodes);
+        let (recovery, mistyped) = (cluster.recovery(&[]), NodeId(1000));
+        assert_eq!(recovery.readmit(&[mistyped]).await, Err(Refused::NoWorkstation(mistyped)));
+        assert_eq!(recovery.readmit(&nodes[..1]).await.unwrap(), nodes[1..]);
+        let map = cluster.map().await;
+        assert!(nodes.iter().all(|node| map.lets_mount(*node) == (*node != nodes[0])));
+    });
+}
+
+#[test]
+fn after_a_recovery_a_list_waits_for_each_workstation_that_may_have_cached_that_there_is_none() {
+    use baton_wire::acl::{DeclareAcls, Stage};
+
+    use crate::acls::{give_list, stage_of};
+
+    for is_declared in [false, true] {
+        tell(0, 12, async |cluster| {
+            let frozen = add_workstation(cluster, false).await;
+            assert!(!is_declared || cluster.ask(DeclareAcls::default()).await);
+            decide_and_lose(cluster, async { cluster.world.pause(frozen) }).await;
+            let store = cluster.nodes().into_iter().find(|node| cluster.stores(*node)).unwrap();
+            let outcome = give_list(&cluster.mount(store), ROOT).await;
+            assert_eq!(outcome, if is_declared { Ok(()) } else { Err(Errno::AGAIN) });
+            assert_eq!(stage_of(cluster).await == Stage::Declared, is_declared);
+        });
+    }
 }

@@ -17,6 +17,7 @@ async fn outlive_the_founders(cluster: &Cluster) -> (Vec<NodeId>, NodeId) {
     let seeds = [(NodeId(8), String::new())];
     let recovery = Recovery { seeds: &seeds, ..cluster.recovery(&lost) };
     recovery.carry_out(&recovery.assess().await.unwrap()).await.unwrap();
+    recovery.readmit(&[]).await.unwrap();
     cluster.world.sleep(10 * SECOND).await;
     // It has stayed up, and all the seats and seeds that it knows are lost.
     cluster.mount(workstation).put(ROOT, &name("late"), 0, "words".into()).await.unwrap();

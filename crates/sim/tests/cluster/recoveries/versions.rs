@@ -1,9 +1,13 @@
 //! A shard that is refounded on replicas which lag, as mounts and snapshots see it.
 
 use baton_snapshot::Frozen;
-use baton_wire::Errno;
+use baton_wire::{
+    Errno,
+    feed::{Filter, Gap},
+};
 
 use super::*;
+use crate::feed::catch_up;
 
 /// Two replicas of the root's shard miss these changes, and the cluster is then recovered on them.
 async fn undo<T>(cluster: &Cluster, changes: impl Future<Output = T>) -> T {
@@ -134,5 +138,22 @@ fn a_root_that_is_made_anew_has_a_later_version_than_the_lost_one() {
         cluster.world.sleep(3 * SECOND).await;
         let new = mount.stat(ROOT).await.unwrap();
         assert!(new.version > old.version && new.content_version > old.content_version, "{new:?}");
+    });
+}
+
+#[test]
+fn a_reader_of_the_feed_is_told_that_a_recovery_may_have_undone_what_it_has_seen() {
+    tell(0, 12, async |cluster| {
+        let (mount, mut cursor) = (cluster.mount(cluster.add(None)), Default::default());
+        let changes = async {
+            mount.make(ROOT, &name("undone"), Kind::Fifo, 0).await.unwrap();
+            catch_up(cluster, Filter::default(), &mut cursor).await
+        };
+        assert_eq!(undo(cluster, changes).await.0.len(), 1);
+        mount.make(ROOT, &name("later"), Kind::Fifo, 0).await.unwrap();
+        let (events, gaps) = catch_up(cluster, Filter::default(), &mut cursor).await;
+        assert_eq!(Vec::from_iter(events.iter().map(|it| &it.path[0])), [&name("later")]);
+        assert_eq!(gaps.first(), Some(&Gap::Recovered));
+        assert_eq!(catch_up(cluster, Filter::default(), &mut cursor).await, (vec![], vec![]));
     });
 }

@@ -6,12 +6,15 @@
 //!
 //! ```text
 //! cores/    a file to lock for each core
-//! results   a line for each test: outcome, seconds, CPU seconds, program, name
+//! results   a line for each test: outcome, seconds, CPU seconds, program, name, and why if it failed
 //! NUMBER/   a test's temporary directory, which stays if the test fails
 //! ```
 
 mod cores;
 mod mounts;
+mod open_bugs;
+mod panics;
+mod pressure;
 mod processes;
 
 use std::{
@@ -29,6 +32,9 @@ use anyhow::{Context, Result, bail};
 
 use crate::{
     cores::Cores,
+    open_bugs::OpenBug,
+    panics::{Panic, one_line},
+    pressure::Pressure,
     processes::{End, Family},
 };
 
@@ -85,31 +91,57 @@ fn run(mut test: Command) -> Result<ExitCode> {
     println!("BATON_SEED={seed}, on cores {:?}", cores.numbers());
     test.env("TMPDIR", &scratch).env(baton_testkit::SANDBOXED, "1");
     test.env("PROPTEST_RNG_SEED", baton_testkit::seed("proptest").to_string());
+    let (bug, stderr) = (OpenBug::shown_by(&program, &name), scratch.join("stderr.txt"));
+    test.stderr(File::options().append(true).create(true).open(&stderr)?);
 
-    let began = Instant::now();
+    let (began, pressure) = (Instant::now(), Pressure::now(&cores.numbers()));
     let family = Family::start(&mut test).context("cannot start the test")?;
     let end = family.wait(limit);
     let took = began.elapsed();
+    let pressure = Pressure::now(&cores.numbers()).since(&pressure, took);
+    let mut waits = String::new();
     if end == End::Hung {
+        waits = processes::unusual_waits();
         println!("{name} HUNG, and was ended after {limit:?}");
         let _ = fs::write(scratch.join("threads.txt"), processes::describe());
+        let baton = env::current_exe().unwrap_or_default().with_file_name("baton");
+        for cluster in mounts::clusters_below(&scratch) {
+            baton_testkit::save_recent_requests(&baton, &cluster);
+        }
     }
     let is_clean = family.kill(KILL_LIMIT, || mounts::release(&scratch));
     if !is_clean {
+        waits = processes::unusual_waits();
         println!("{name} left processes that cannot be killed:\n{}", processes::describe());
     }
     mounts::release(&scratch);
 
-    let outcome = match (end, is_open_bug(&program, &name)) {
+    let stderr = fs::read(stderr).unwrap_or_default();
+    let stderr = String::from_utf8_lossy(&stderr);
+    eprint!("{stderr}");
+    let panic = Panic::first_in(&stderr);
+    let outcome = match (end, bug) {
         _ if !is_clean => "stuck",
-        (End::Exited(0), false) => "passed",
-        (End::Exited(0), true) => "passed-unexpectedly",
-        (End::Exited(ASSERTION_FAILED), true) => "failed-as-expected",
+        (End::Exited(0), None) => "passed",
+        (End::Exited(0), Some(_)) => "passed-unexpectedly",
+        (End::Exited(ASSERTION_FAILED), Some(bug)) if bug.explains(panic.as_ref()) => {
+            "failed-as-expected"
+        }
+        (End::Exited(ASSERTION_FAILED), Some(_)) => {
+            println!("{name} has failed otherwise than expected-failures.txt says");
+            "failed-otherwise"
+        }
         (End::Exited(_) | End::Killed, _) => "failed",
         (End::Hung, _) => "hung",
         (End::Interrupted, _) => "interrupted",
     };
     let is_good = outcome.starts_with("passed") || outcome == "failed-as-expected";
+    let mut why = String::new();
+    if !is_good {
+        let last_words = || one_line(stderr.lines().last().unwrap_or_default());
+        why = format!(" {}{waits}", panic.map_or_else(last_words, |it| it.summary()));
+        println!("{outcome}:{why}");
+    }
     // Deleting must not reach through a mount. Any that is left goes with the namespace.
     if !mounts::are_any_below(&scratch) {
         // A node makes its bare mount point immutable.
@@ -119,12 +151,14 @@ fn run(mut test: Command) -> Result<ExitCode> {
             let _ = fs::remove_dir_all(&scratch);
         }
     }
+    let (seconds, cpu) = (took.as_secs_f64(), processes::cpu_time().as_secs_f64());
     if fs::remove_dir(&scratch).is_err() && scratch.exists() {
+        let report = format!("the test took {seconds:.1} s, and {cpu:.1} s of CPU\n{pressure}");
+        let _ = fs::write(scratch.join("pressure.txt"), report);
         println!("its logs and histories are in {}", scratch.display());
     }
 
-    let (seconds, cpu) = (took.as_secs_f64(), processes::cpu_time().as_secs_f64());
-    let line = format!("{outcome} {seconds:.1} {cpu:.1} {program} {name}\n");
+    let line = format!("{outcome} {seconds:.1} {cpu:.1} {program} {name}{why}\n");
     File::options().append(true).open(run.join("results"))?.write_all(line.as_bytes())?;
     Ok(if is_good { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -141,13 +175,6 @@ fn make_scratch(run: &Path) -> Result<PathBuf> {
     };
     fs::set_permissions(&scratch, Permissions::from_mode(0o1777))?;
     Ok(scratch)
-}
-
-/// `BATON_OPEN_BUGS` has the lines of `expected-failures.txt` that count in this run.
-fn is_open_bug(program: &str, name: &str) -> bool {
-    let Some((_, suite)) = program.split_once("::") else { return false };
-    let bugs = env::var("BATON_OPEN_BUGS").unwrap_or_default();
-    bugs.lines().any(|line| line.split_whitespace().skip(1).eq([suite, name]))
 }
 
 /// Removes the firewall rules of every cluster below `dir`, and its disks, which many failures

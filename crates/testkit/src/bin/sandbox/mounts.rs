@@ -1,6 +1,7 @@
 //! A test's mount namespace. Without root a test has none, and only the quick subset is run so.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io,
     os::fd::AsRawFd,
@@ -74,6 +75,15 @@ pub fn release(dir: &Path) {
 
 pub fn are_any_below(dir: &Path) -> bool {
     !below(dir).is_empty()
+}
+
+/// The directories of the local clusters that have a mount. It looks into none of the mounts, which may hang.
+pub fn clusters_below(dir: &Path) -> BTreeSet<PathBuf> {
+    let cluster_of = |mount: Mount| {
+        let mounts = mount.point.parent().filter(|it| it.ends_with("mnt"))?;
+        mounts.parent().filter(|_| mount.kind == "fuse.baton").map(Path::to_owned)
+    };
+    below(dir).into_iter().filter_map(cluster_of).collect()
 }
 
 fn below(dir: &Path) -> Vec<Mount> {

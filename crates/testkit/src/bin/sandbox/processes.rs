@@ -3,6 +3,7 @@
 //! A pid namespace would do the same, but daemons learn of forks only in the machine's first one.
 
 use std::{
+    collections::BTreeSet,
     fmt::Write,
     fs, io,
     os::unix::process::CommandExt,
@@ -102,6 +103,16 @@ pub fn describe() -> String {
         }
     }
     text
+}
+
+/// The threads that are stopped, or wait for a mount or a disk, in one line.
+pub fn unusual_waits() -> String {
+    let threads = describe();
+    let is_unusual = |line: &&str| {
+        [": D ", ": T ", "request_wait_answer", "fanotify"].iter().any(|it| line.contains(it))
+    };
+    let waits = threads.lines().filter(is_unusual).filter_map(|line| line.splitn(3, ' ').nth(2));
+    BTreeSet::from_iter(waits).iter().flat_map(|wait| ["; ", wait]).collect()
 }
 
 /// Of the descendants that have ended.

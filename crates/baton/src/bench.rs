@@ -1,0 +1,36 @@
+//! `baton bench`: the workloads that make POSIX calls, `faults`, which runs some of those beside each fault, and
+//! `crowd`, which speaks a mount's protocol instead.
+
+mod crowd;
+mod faults;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[command(disable_help_subcommand = true)]
+#[group(skip)]
+pub struct Args {
+    #[command(subcommand)]
+    other: Option<Other>,
+    #[command(flatten)]
+    posix: Option<baton_bench::Args>,
+}
+
+#[derive(clap::Subcommand)]
+enum Other {
+    /// Load one leader of a `baton dev` cluster as hundreds of mounts would
+    Crowd(crowd::Args),
+    /// Show what each kind of fault costs the programs on healthy nodes
+    Faults(faults::Args),
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match (args.other, args.posix) {
+        (Some(Other::Crowd(args)), _) => crowd::run(args),
+        (Some(Other::Faults(args)), _) => faults::run(&args),
+        (None, posix) => baton_bench::run(posix.expect("without a subcommand they are required")),
+    }
+}

@@ -1,0 +1,61 @@
+//! Which file handles a gateway honours.
+
+use std::{fs, os::fd::AsRawFd};
+
+use super::*;
+
+#[test]
+fn a_handle_is_the_same_on_every_gateway_and_outlives_restarts_and_moves() {
+    let cluster = cluster_exporting(&["/show", "/show"]);
+    cluster.sh("mkdir -p mnt/0/show/{a/b,z}; echo -n plate >mnt/0/show/a/b/f");
+    let [first, second] = [GATEWAY, SECOND].map(|it| cluster.mount(it));
+    let [file, dir] = ["a/b/f", "a/b"].map(|path| Handle::of(&first.join(path)));
+    let check = |mount: &Path, place: &str| {
+        assert_eq!(start_of(&file.open(mount).unwrap()).unwrap(), "plate");
+        let dir = dir.open(mount).unwrap();
+        let link = format!("/proc/self/fd/{}", dir.as_raw_fd());
+        assert_eq!(fs::read_link(&link).unwrap(), mount.join(place));
+        assert_eq!(Handle::of(&Path::new(&link).join("f")), file);
+    };
+    // That kernel has seen neither.
+    check(&second, "a/b");
+    cluster.dev("reload", &["5"]);
+    check(&first, "a/b");
+    cluster.sh("mv mnt/0/show/a mnt/0/show/z/moved");
+    assert_eq!(Handle::of(&second.join("z/moved/b")), dir);
+    check(&second, "z/moved/b");
+    restart(&cluster, GATEWAY);
+    check(&first, "z/moved/b");
+
+    cluster.sh("rm -r mnt/0/show/z");
+    restart(&cluster, GATEWAY);
+    assert!(file.is_stale(&first) && dir.is_stale(&first));
+}
+
+#[test]
+fn a_handle_from_outside_the_exported_directory_is_refused() {
+    let cluster = cluster_exporting(&["/dune", "/tron"]);
+    cluster.sh("mkdir mnt/0/{dune,tron}/shots; touch mnt/0/{dune,tron}/plate");
+    let [dune, tron] = [GATEWAY, SECOND].map(|it| cluster.mount(it));
+    for name in ["shots", "plate"] {
+        let (own, foreign) = (Handle::of(&dune.join(name)), Handle::of(&tron.join(name)));
+        assert!(!own.is_stale(&dune) && foreign.is_stale(&dune));
+        for generation in [0, own.words[2]] {
+            let [high, low, _] = foreign.words;
+            assert!(Handle { words: [high, low, generation], ..foreign }.is_stale(&dune));
+        }
+    }
+    let shots = Handle::of(&dune.join("shots"));
+    // Numbers of no inode, and of no shard.
+    for words in [[0, 77_777, 0], [0x3fff_0000, 5, 0]] {
+        assert!(Handle { words, ..shots }.is_stale(&dune));
+    }
+    let open = fs::File::open(dune.join("shots")).unwrap();
+    cluster.sh("mv mnt/0/dune/shots mnt/0/tron/taken");
+    let mut room = [std::mem::MaybeUninit::uninit(); 4096];
+    let listed = rustix::fs::RawDir::new(&open, &mut room).next().and_then(Result::err);
+    assert_eq!(listed, Some(rustix::io::Errno::STALE));
+    assert_eq!(rustix::fs::fchmod(&open, 0o777.into()), Err(rustix::io::Errno::STALE));
+    drop(open);
+    assert!(shots.is_stale(&dune));
+}
