@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::content::{Seen, Version};
+use crate::content::{Record, Seen, Version};
 
 /// The most names that are promised to be listed as they were at one instant.
 pub const SEATS: u16 = 512;
@@ -111,8 +111,7 @@ pub enum Answer {
     Size(u64),
     Value(u64),
     Data(Seen),
-    /// `None` is a torn record.
-    Records(Vec<Option<Version>>),
+    Records(Vec<Record>),
     Inventory(Vec<Saved>),
     Stage(Stage),
     Census(Vec<Version>),

@@ -9,7 +9,7 @@ use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
 use super::site::{Site, Step, close, read_from};
 use super::{Program, program};
 use crate::clock::{SECOND, Time};
-use crate::content::{Seen, encode, fresh_version};
+use crate::content::{Record, encode, fresh_version};
 use crate::op::{Answer, Holder, Log, Op};
 
 const STINT: Time = 5 * SECOND;
@@ -92,7 +92,7 @@ fn open(site: &Site, log: Log) -> Step<File> {
 
 fn read(file: &File, log: Log, from: usize) -> io::Result<Answer> {
     let len = log.record_len();
-    let decode = |record: &[u8]| Seen::decode(record).only().filter(|_| record.len() == len);
+    let decode = |record| Record::decode(record, len);
     Ok(Answer::Records(read_from(file, from * len)?.chunks(len).map(decode).collect()))
 }
 
@@ -105,7 +105,7 @@ fn follow(site: &mut Site, log: Log) -> Step {
         if let Answer::Records(records) =
             site.call(Op::ReadLog { log, from }, || read(&file, log, from))?
         {
-            from += records.iter().map_while(|record| *record).count();
+            from += records.iter().map_while(Record::version).count();
         }
         site.rest(2.0, 100.0);
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Finding, grouped};
-use crate::content::Version;
+use crate::content::{Record, Version};
 use crate::history::{Call, History};
 use crate::op::{Answer, Op};
 
@@ -36,7 +36,7 @@ pub fn check(history: &History) -> Finding {
 struct Read<'a> {
     call: &'a Call,
     from: usize,
-    records: &'a [Option<Version>],
+    records: &'a [Record],
 }
 
 impl<'a> Read<'a> {
@@ -65,14 +65,15 @@ impl Log<'_> {
     fn check_last(&self, finding: &mut Finding) {
         let mut missing = self.appends.clone();
         let mut latest: Option<&Call> = None;
-        for (index, &record) in self.last.records.iter().enumerate() {
-            let Some(append) = record.and_then(|record| missing.remove(&record)) else {
-                let what = format!("record {index} is torn, repeated or was never sent");
-                finding.breach(
-                    self.history,
-                    &what,
-                    [self.last.call].into_iter().chain(self.append_of(record)),
-                );
+        for (index, record) in self.last.records.iter().enumerate() {
+            let Some(append) = record.version().and_then(|version| missing.remove(&version)) else {
+                let sent = self.append_of(record.version());
+                let what = match record {
+                    Record::Torn(_) => format!("record {index} is {record}"),
+                    _ if sent.is_some() => format!("record {index} is whole, but a repeat"),
+                    _ => format!("record {index} is {record}, which was never sent"),
+                };
+                finding.breach(self.history, &what, [self.last.call].into_iter().chain(sent));
                 continue;
             };
             if let Some(earlier) =
@@ -101,7 +102,7 @@ impl Log<'_> {
             .records
             .iter()
             .enumerate()
-            .filter_map(|(index, &record)| Some((index, acknowledged(record)?)));
+            .filter_map(|(index, record)| Some((index, acknowledged(record.version())?)));
         let mut placed: Vec<_> = placed.collect();
         placed.sort_by_key(|(_, append)| append.end);
         let (mut pending, mut furthest) = (placed.into_iter().peekable(), None::<(usize, &Call)>);
@@ -120,8 +121,9 @@ impl Log<'_> {
                     [read.call, append],
                 );
             }
-            for (index, &record) in (read.from..).zip(read.records) {
-                let in_the_end = self.last.records.get(index).copied().flatten();
+            for (index, seen) in (read.from..).zip(read.records) {
+                let last = self.last.records.get(index);
+                let (record, in_the_end) = (seen.version(), last.and_then(Record::version));
                 let moved = record != in_the_end && acknowledged(record).is_some();
                 let hidden = record != in_the_end
                     && acknowledged(in_the_end).is_some_and(|append| append.end < read.call.start);
@@ -129,9 +131,9 @@ impl Log<'_> {
                     || hidden
                     || self.append_of(record).is_none_or(|append| append.start > read.call.end)
                 {
-                    let what = format!(
-                        "record {index} was read as {record:?}, and in the end is {in_the_end:?}"
-                    );
+                    let last = last.map_or("absent".to_owned(), Record::to_string);
+                    let what =
+                        format!("record {index} was read as {seen}, and in the end is {last}");
                     finding.breach(
                         self.history,
                         &what,
