@@ -35,6 +35,7 @@ Examples:
 pub enum Verb {
     /// Start the cluster in DIR, making it if need be, and wait until it is ready
     Up {
+        /// The cluster's directory
         dir: PathBuf,
         /// How many nodes store data [default: 5, or as many as last time]
         #[arg(long, value_name = "N")]
@@ -53,10 +54,15 @@ pub enum Verb {
         snapshots: bool,
     },
     /// Stop everything and unmount, keeping the data. DIR can then be deleted
-    Down { dir: PathBuf },
+    Down {
+        /// The cluster's directory
+        dir: PathBuf,
+    },
     /// Add mounted nodes to a running cluster, and print their numbers
     Add {
+        /// The cluster's directory
         dir: PathBuf,
+        /// How many to add
         #[arg(long, value_name = "N", default_value_t = 1)]
         nodes: usize,
         /// They only mount, and store nothing
@@ -85,9 +91,12 @@ pub enum Verb {
     Isolate(Nodes),
     /// Cut only the links between some nodes and some others (needs root and nftables)
     Cut {
+        /// The cluster's directory
         dir: PathBuf,
+        /// The nodes on one side, with commas between
         #[arg(long, required = true, value_name = "NODES", value_delimiter = ',')]
         from: Vec<usize>,
+        /// The nodes on the other side
         #[arg(long, required = true, value_name = "NODES", value_delimiter = ',')]
         to: Vec<usize>,
         /// Packets in the other direction still arrive
@@ -95,9 +104,15 @@ pub enum Verb {
         one_way: bool,
     },
     /// Mend the links of the nodes named, or all links
-    Heal { dir: PathBuf, nodes: Vec<usize> },
+    Heal {
+        /// The cluster's directory
+        dir: PathBuf,
+        /// The nodes' numbers
+        nodes: Vec<usize>,
+    },
     /// Set the delay of a running cluster, which an older release may have started
     Delay {
+        /// The cluster's directory
         dir: PathBuf,
         /// Add this to each round trip between nodes; 0 ends the delay
         #[arg(long = "round-trip-ms", value_name = "MS", value_parser = delay::parse_round_trip)]
@@ -105,13 +120,16 @@ pub enum Verb {
     },
     #[command(hide = true)]
     HoldPackets {
+        /// The cluster's directory
         dir: PathBuf,
         #[arg(value_parser = delay::parse_round_trip)]
         round_trip: Duration,
     },
     /// Show each node's process, mount and duties
     Status {
+        /// The cluster's directory
         dir: PathBuf,
+        /// Print JSON
         #[arg(long)]
         json: bool,
     },
@@ -119,7 +137,9 @@ pub enum Verb {
 
 #[derive(clap::Args)]
 pub struct Nodes {
+    /// The cluster's directory
     dir: PathBuf,
+    /// The nodes' numbers
     #[arg(required = true, value_name = "NODE")]
     nodes: Vec<usize>,
 }

@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use clap::Command;
 
-const TASKS: [(&str, &[&str]); 8] = [
+pub const TASKS: [(&str, &[&str]); 8] = [
     (
         "Set up and run a cluster",
         &["doctor", "init", "invite", "join", "node", "reload", "upgrade"],

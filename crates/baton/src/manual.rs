@@ -1,5 +1,8 @@
 //! The man pages and shell completions, made from the command's own help for the packages.
 
+#[cfg(test)]
+mod reference;
+
 use std::{fs, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;

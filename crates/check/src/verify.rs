@@ -50,6 +50,7 @@ pub struct Args {
     /// Judge answers only, because the times of the faults are not known.
     #[arg(long)]
     pub no_availability: bool,
+    /// Print JSON
     #[arg(long)]
     pub json: bool,
 }

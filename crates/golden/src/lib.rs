@@ -64,6 +64,12 @@ impl Type {
     }
 }
 
+/// Makes up a value, which is the same each time.
+pub fn sample<T: DeserializeOwned>() -> T {
+    let trace = &mut Trace::default();
+    Level::NEWEST.scope(|| T::deserialize(Sampler { trace, seed: 0 })).unwrap()
+}
+
 /// Checks the types that the calling crate stores. None of them may contain a message.
 pub fn check_stored(types: impl IntoIterator<Item = Type>) {
     let structs = check("stored", Level::OLDEST, &Vec::from_iter(types));

@@ -4,7 +4,7 @@
 
 mod coalesced;
 mod http;
-mod metrics;
+pub mod metrics;
 mod overview;
 
 use std::{net::SocketAddr, rc::Rc, time::Duration};

@@ -37,6 +37,7 @@ links and extended attributes, use `baton import`.
 Example:
   baton cp -r /mnt/farm/shots/0420/v3 /mnt/farm/shots/0420/v4")]
 pub struct Args {
+    /// The files and directories to copy
     #[arg(value_name = "SRC", required = true, num_args = 1..)]
     sources: Vec<PathBuf>,
     /// The copy, or a directory to put the copies in

@@ -57,6 +57,7 @@ Examples:
   baton import /nfs/shows /mnt/farm/shows
   baton import --check /nfs/shows /mnt/farm/shows     best run on another node")]
 pub struct Args {
+    /// The tree to copy
     #[arg(value_name = "SRC")]
     source: PathBuf,
     /// The directory, on a BatonFS mount, that becomes a copy of SRC

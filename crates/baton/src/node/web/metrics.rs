@@ -132,6 +132,24 @@ pub fn of_cluster(status: &Status, map: &ClusterMap) -> String {
     page.encode()
 }
 
+/// Both pages by their paths, with every family of metrics present.
+#[cfg(test)]
+pub fn examples() -> [(&'static str, String); 2] {
+    use baton_os::{Authority, Identity, Rights};
+    use baton_wire::{NodeId, map::Snapshot};
+
+    let identity = Identity { node: NodeId(0), rights: Rights::Storage };
+    let credentials = Authority::generate().unwrap().issue(identity).unwrap();
+    let machine = Machine::without_disk(&credentials).unwrap();
+    let name = "mirror-00000001-00000001-00000001".into();
+    let mirrored = Snapshot { name, ..baton_golden::sample() };
+    let map = ClusterMap { snapshots: [(1, mirrored)].into(), ..ClusterMap::default() };
+    [
+        ("/metrics", of_node(&machine, true, Some(Activity::default()))),
+        ("/metrics/cluster", of_cluster(&baton_golden::sample(), &map)),
+    ]
+}
+
 #[derive(Default)]
 struct Page(Vec<MetricFamily>);
 
