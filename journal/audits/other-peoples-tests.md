@@ -1,7 +1,7 @@
 # What other people's tests found
 
 **Problem.** pjdfstest, fsx, our checker and the simulator all passed. But we had written or chosen all their workloads, with
-render jobs in mind. So we ran [xfstests](../../docs/xfstests.md), a real renderer, Prometheus, and a browser on 400 nodes.
+render jobs in mind. So we ran [xfstests](xfstests.md), a real renderer, Prometheus, and a browser on 400 nodes.
 
 **A truncation that stopped a shard.** xfstests 074 writes every second 512 bytes of 30 MB files, and then truncates them. It
 ran out of time, and we nearly listed it as merely slow, like fifteen others that did so on a busy machine. But we had kept

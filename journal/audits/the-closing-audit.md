@@ -26,7 +26,7 @@ with the other suites, and often had three times more work than cores. The seven
 | Seven machines, with power cuts of one, two and all | Kept: 19 minutes, 50 faults, 3.4 million calls | Kept: under 3 minutes, 7 chosen faults, 0.4 million calls |
 | Simulator, all four mixes | 228,511 seeds passed, and **one failed** | 113,936 passed, and that one |
 | pjdfstest, and a million operations of fsx | Pass | Pass |
-| xfstests | 207 pass, and [the same 17](../../docs/xfstests.md) fail | Not run |
+| xfstests | 207 pass, and [the same 17](xfstests.md) fail | Not run |
 | The six sabotages | All caught | Not run |
 | The seven `healing` tests; POV-Ray with a node killed | Pass; 24 frames equal | Not run |
 

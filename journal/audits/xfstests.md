@@ -11,11 +11,11 @@ This page says why those fail, and how to run the suite, which is not part of th
 | Failed | 17 |
 
 The counts are from one run of the suite as of December 2025, on Linux 6.18. **It ran on an older build,** commit `263cf01`, so it does not cover later changes.
-The journal has [the two defects that the suite found](../journal/audits/other-peoples-tests.md), which are fixed.
+Another entry has [the two defects that the suite found](other-peoples-tests.md), which are fixed.
 
 ## What still fails
 
-Eleven tests meet [departures from POSIX](departures.md):
+Eleven tests meet [departures from POSIX](../../docs/departures.md):
 
 | Tests | Cause |
 |---|---|
@@ -23,7 +23,7 @@ Eleven tests meet [departures from POSIX](departures.md):
 | 633 | It runs a set-id program, and the mount is `nosuid`. |
 | 192 | Reading does not change access times. |
 | 213, 568 | `fallocate` reserves no space. |
-| 477, 777 | A file handle does not outlive the mount, except on [an NFS gateway](nfs.md). |
+| 477, 777 | A file handle does not outlive the mount, except on [an NFS gateway](../../docs/nfs.md). |
 | 631 | The mount cannot be the upper layer of an overlay, which needs `RENAME_WHITEOUT`. |
 | 504 | It looks for a lock in `/proc/locks`. The cluster keeps the locks, and `baton explain` lists them. |
 

@@ -29,3 +29,11 @@ Three details came from thinking through what programs do.
 - `echo x > file` ignores the result of `close`, where a buffered write is refused. So near the limit no write token is given.
 - `rm` in one directory and a write in another reach different shards. So a leader fetches fresh figures before it refuses.
 - A rename is planned with the target directory's project, which may change before it commits. So `Bind` checks it, and no project changes while a transaction has a claim.
+
+## Speed
+
+This is one run on 148,511 empty files and directories, with five nodes of a development build sharing three cores. Larger trees have not been timed.
+
+| `baton du` | `du -s` on a cold mount | `baton quota set`, until all is counted |
+|---|---|---|
+| 0.31 s | 5.8 s | 4.1 s |
