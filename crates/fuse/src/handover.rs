@@ -131,6 +131,7 @@ mod tests {
     fn the_handover_format_of_a_released_level_never_changes() {
         let why = "no mount could be reloaded from or to that release; see docs/formats.md";
         assert_eq!(format(Level(8)), 3_782_697_715, "{why}");
+        assert_eq!(format(Level(9)), 2_055_318_415, "{why}");
     }
 
     #[test]

@@ -20,7 +20,7 @@ use sampler::{Sampler, Trace};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The level of the last release. Raise it when making the next.
-const RELEASED: Level = Level(8);
+const RELEASED: Level = Level(9);
 
 pub struct Type {
     name: String,
