@@ -88,6 +88,9 @@ Its set-up restarts the cluster, and this time node 4 led the council. The succe
 The mount heard that after 11 MiB, and rightly made the next write wait for a commit, which gave `EIO` after 15 s. No accepted write was lost.
 The test now kills node 3 if node 4 leads. Its size, its limits and its assertions are as they were.
 
+That left the leader's death untested, so `accepted_writes_wait_for_a_dead_store_that_led_the_council` brings it about on purpose. A `write` may give `EIO`, but `fsync` must then save all that was accepted.
+It passed 21 runs: 12 had all 20 MiB accepted, and 9 had 19.1 MiB. With a silent store taken for a full one, as it once was, it failed three runs of four with `ENOSPC`. We did not trace the fourth.
+
 ## A test that left a step of the runbook out
 
 `recover`'s `the_runbooks_steps_restore_a_shard_whose_five_disks_are_destroyed` hung in three of about 14 runs with `baton mirror`. When the destroyed disks had all three copies of a file,

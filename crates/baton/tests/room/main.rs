@@ -12,10 +12,11 @@ use std::{
     time::Duration,
 };
 
-use common::{Cluster, REFUSED, signals::signal, small::Small, within};
+use common::{Cluster, REFUSED, load::status, signals::signal, small::Small, within};
 
 const MIB: usize = 1 << 20;
 const NODES: usize = 5;
+const PATIENCE: Duration = Duration::from_secs(90);
 
 fn with_quota(mib: usize) -> Cluster {
     let cluster = Cluster::up();
@@ -133,26 +134,78 @@ fn two_large_disks_let_nobody_buffer_more_than_three_small_ones_hold() {
     write_until_refused(&cluster, 0, false, ErrorKind::StorageFull);
 }
 
-#[test]
-fn buffered_writes_wait_for_a_dead_store_that_has_room() {
-    const PATIENCE: Duration = Duration::from_secs(90);
+/// Only nodes 2, 3 and 4 have room, so each chunk needs them all.
+fn with_two_full_stores() -> Small {
     let cluster = Small::up(&[256, 256, 200 << 10, 200 << 10, 200 << 10]);
     cluster.sh("for disk in data/[01]; do
             fallocate -l $(($(df -m --output=avail $disk | tail -1) - 15))M $disk/filler
         done");
-    let is_full = |node: usize| common::load::status(&cluster)["nodes"][node]["full"] == true;
+    await_two_full_stores(&cluster);
+    cluster
+}
+
+fn await_two_full_stores(cluster: &Cluster) {
+    let is_full = |node: usize| status(cluster)["nodes"][node]["full"] == true;
     within(PATIENCE, || (0..2).all(is_full).then_some(()));
-    // A new leader of the council could not know of the dead store's room, and would let less be buffered.
-    let dead = if common::load::status(&cluster)["council_leader"] == 4 { 3 } else { 4 };
-    // It outlasts two tries to store a chunk. Starting a program later would flush the file.
-    cluster.sh(&format!("(sleep 35; baton dev restart . {dead}; touch restarted) &>/dev/null &"));
+}
+
+/// The wait outlasts two tries to store a chunk. Starting a program later would flush the open file.
+fn restart_later(cluster: &Cluster, node: usize) {
+    cluster.sh(&format!("(sleep 35; baton dev restart . {node}; touch restarted) &>/dev/null &"));
+}
+
+fn await_restart(cluster: &Cluster) {
+    within(PATIENCE, || cluster.dir().join("restarted").exists().then_some(()));
+}
+
+#[test]
+fn buffered_writes_wait_for_a_dead_store_that_has_room() {
+    let cluster = with_two_full_stores();
+    // The next test kills the council's leader.
+    let dead = if status(&cluster)["council_leader"] == 4 { 3 } else { 4 };
+    restart_later(&cluster, dead);
     let mut file = File::create(cluster.mount(0).join("frame")).unwrap();
     signal(cluster.pid(dead), libc::SIGKILL);
     let written = file.write_all(&vec![7; 20 * MIB]);
-    within(PATIENCE, || cluster.dir().join("restarted").exists().then_some(()));
+    await_restart(&cluster);
     written.unwrap();
     file.sync_all().unwrap();
     assert!(fs::read(cluster.mount(1).join("frame")).unwrap() == vec![7; 20 * MIB]);
+}
+
+/// The new leader cannot know of the dead store's room, so the mount may refuse to buffer more.
+#[test]
+fn accepted_writes_wait_for_a_dead_store_that_led_the_council() {
+    let cluster = with_two_full_stores();
+    let leader_with_room = || status(&cluster)["council_leader"].as_u64().filter(|it| *it >= 2);
+    let dead = within(PATIENCE, || {
+        leader_with_room().or_else(|| {
+            cluster.dev("kill", &["0", "1"]);
+            within(PATIENCE, leader_with_room);
+            cluster.dev("restart", &["0", "1"]);
+            await_two_full_stores(&cluster);
+            None
+        })
+    }) as usize;
+    restart_later(&cluster, dead);
+    let mut file = File::create(cluster.mount(0).join("frame")).unwrap();
+    let frame = Vec::from_iter((0..5 * MIB as u32).flat_map(u32::to_le_bytes));
+    // This much is accepted however soon the news comes.
+    let mut accepted = file.write(&frame[..100_000]).unwrap();
+    signal(cluster.pid(dead), libc::SIGKILL);
+    while accepted < frame.len() {
+        match file.write(&frame[accepted..]) {
+            Ok(count) => accepted += count,
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => break,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    await_restart(&cluster);
+    file.sync_all().expect("writes that were accepted have been lost");
+    let found = fs::read(cluster.mount(1).join("frame")).unwrap();
+    // The write that failed may have landed too.
+    let is_kept = found.len() >= accepted && frame.starts_with(&found);
+    assert!(is_kept, "{accepted} were accepted, and {} are there", found.len());
 }
 
 /// An open bug. Only `SIGBUS` would refuse them.
