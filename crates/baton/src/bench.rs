@@ -1,8 +1,8 @@
-//! `baton bench`: the workloads that make POSIX calls, `faults`, which runs some of those beside each fault, and
+//! `baton bench`: the workloads that make POSIX calls, `failures`, which runs some of those beside each fault, and
 //! `crowd`, which speaks a mount's protocol instead.
 
 mod crowd;
-mod faults;
+mod failures;
 
 use std::process::ExitCode;
 
@@ -24,13 +24,28 @@ enum Other {
     /// Load one leader of a `baton dev` cluster as hundreds of mounts would
     Crowd(crowd::Args),
     /// Show what each kind of fault costs the programs on healthy nodes
-    Faults(faults::Args),
+    Failures(failures::Args),
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match (args.other, args.posix) {
         (Some(Other::Crowd(args)), _) => crowd::run(args),
-        (Some(Other::Faults(args)), _) => faults::run(&args),
+        (Some(Other::Failures(args)), _) => failures::run(&args),
         (None, posix) => baton_bench::run(posix.expect("without a subcommand they are required")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, Command};
+
+    #[test]
+    fn no_subcommand_hides_a_workload() {
+        let bench = super::Args::augment_args(Command::new("bench"));
+        let workloads = bench.get_positionals().next().unwrap().get_possible_values();
+        assert!(workloads.iter().any(|workload| workload.get_name() == "faults"));
+        for name in workloads.iter().flat_map(|workload| workload.get_name_and_aliases()) {
+            assert!(bench.find_subcommand(name).is_none(), "{name}");
+        }
     }
 }

@@ -35,5 +35,5 @@ A lone thread's `open` and `close` cost the mount's thread 29 to 32 µs before a
 
 Beside 2,000 creating threads of the same user and control group, where only processes take turns, `shot`'s longest task fell from 17 s to 1.8, against 0.44 with no fault.
 
-**Not built.** Shards still take requests as they come. Beside 2,000 creating threads, `baton bench faults runaway` gave appends from all mounts a p99 of 0.13 s, against 0.05 with no fault.
+**Not built.** Shards still take requests as they come. Beside 2,000 creating threads, `baton bench failures runaway` gave appends from all mounts a p99 of 0.13 s, against 0.05 with no fault.
 Reads into the page cache are not queued, so a job with thousands of those still gets more than its share.

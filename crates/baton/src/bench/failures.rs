@@ -1,4 +1,4 @@
-//! `baton bench faults`: what each fault costs the programs on healthy nodes.
+//! `baton bench failures`: what each fault costs the programs on healthy nodes.
 //!
 //! Each row gets a fresh `baton dev` cluster. Several of the POSIX workloads run on it side by side, each in a process of
 //! its own, and check every answer. The victims do their share of the work, but their waits do not count.
@@ -33,8 +33,8 @@ It needs root, nftables and 10 GB of disk. Each cell has the p99, the longest ta
 5 s or more after the fault, in seconds. It exits with 1 after a wrong answer.
 
 Examples:
-  baton bench faults /tmp/faults
-  baton bench faults /tmp/faults none starved --binary ./baton-0.3.1")]
+  baton bench failures /tmp/failures
+  baton bench failures /tmp/failures none starved --binary ./baton-0.3.1")]
 pub struct Args {
     /// A new directory for the clusters. That of a row with a wrong answer or a failed call is left in it
     dir: PathBuf,
