@@ -2,7 +2,7 @@
 
 **The question.** [The first timing of 0.3.0](what-0-3-0-gained.md) borrowed its peers' figures from an older run, and left several targets unmeasured. What are the ratios when all take turns?
 
-[The benchmarks](../../docs/benchmarks.md) have the medians and the method, and [comparison.csv](../../docs/results/comparison.csv) every run beside the peers. The other runs are below, in order.
+[The tables](the-tables-of-0-3-0.md) have the medians and the method, and [the raw results](the-tables-of-0-3-0.csv) every run beside the peers. The other runs are below, in order.
 No run of any build of BatonFS had a wrong answer or an error. The runs took four virtual machines of one kind, so not all rounds of a row shared one.
 
 ## What we did not expect

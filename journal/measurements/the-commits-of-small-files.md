@@ -54,7 +54,7 @@ A change of name or attributes now gets none, and a mount keeps the layout that 
 
 ## `render --fsync`
 
-Nothing was lost. [In turns on one machine](0-4-0-beside-0-3-1.md), 0.3.1 made 108 to 114 tasks a second and 0.4.0 made 107. One older build [ranged from 102 to 350](../../docs/benchmarks.md#beside-its-peers).
+Nothing was lost. [In turns on one machine](0-4-0-beside-0-3-1.md), 0.3.1 made 108 to 114 tasks a second and 0.4.0 made 107. One older build [ranged from 102 to 350](the-tables-of-0-3-0.md#beside-its-peers).
 A task puts three copies of 1 MiB on the one disk, which [sustains about 450 MB/s after a burst](../decisions/speed/acknowledging-from-the-disks-thread.md#what-stands-in-the-way-of-the-other-targets). That allows about 135 tasks a second, whatever the commits cost.
 
 A task makes five commits (create, `fsync`, rename, append, unlink) and one chunk, in [16 round trips](../decisions/speed/round-trips-of-a-tasks-writes.md). A trace of a frame showed no step that [the earlier attempts](../decisions/speed/sending-a-frame-ahead.md) had missed.
