@@ -144,6 +144,10 @@ impl Mount {
         self.daemon.borrow().clone()
     }
 
+    pub fn host(&self) -> Host {
+        self.daemon().host
+    }
+
     pub fn client(&self) -> Client {
         self.daemon().client
     }

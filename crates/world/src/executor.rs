@@ -37,6 +37,8 @@ pub(crate) enum Event {
         peer: Address,
     },
     Act(Rc<Process>, Action),
+    /// A busy process may be free for the next of its actions.
+    Turn(Rc<Process>),
 }
 
 /// What a process does, and puts off while it is paused.

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_wire::{Address, NodeId, Role};
 
-use crate::{DRIFT_MAX_PPM, DiskFaults, Snapshot, World, log::Speaker, process::Process};
+use crate::{rng::nanos, DRIFT_MAX_PPM, DiskFaults, Snapshot, World, log::Speaker, process::Process};
 
 impl World {
     /// Whether any of the node's roles has started and not died. A paused node is running.
@@ -55,6 +55,12 @@ impl World {
 
     pub fn resume_role(&self, node: NodeId, role: Role) {
         self.process(Address { node, role }).iter().for_each(Process::resume);
+    }
+
+    /// For the rest of this life, each packet that the role receives or sends keeps its thread busy for so long.
+    /// Other packets, timers and disk jobs wait their turns meanwhile.
+    pub fn set_packet_cost(&self, node: NodeId, role: Role, cost: Duration) {
+        self.process(Address { node, role }).inspect(|it| it.packet_cost.set(nanos(cost)));
     }
 
     /// Makes the node's clock run fast or slow, by at most [`DRIFT_MAX_PPM`].

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::VecDeque,
     pin::Pin,
     rc::Rc,
     sync::Arc,
@@ -50,12 +51,18 @@ pub(crate) struct Process {
     paused: Cell<bool>,
     backlog: RefCell<Vec<Action>>,
     receiver: RefCell<Option<Receiver>>,
+    /// The nanoseconds for which each packet, in or out, keeps its thread busy.
+    pub packet_cost: Cell<u64>,
+    busy_until: Cell<u64>,
+    /// What is waiting for that thread. An [`Event::Turn`] is due while there is any.
+    run_queue: RefCell<VecDeque<Action>>,
 }
 
 impl Process {
     pub fn new(world: World, address: Address, machine: Rc<Machine>) -> Self {
         let (rng, disk) = (RefCell::new(world.rng()), machine.drive.for_this_life());
-        let (level, paused, backlog, receiver) = Default::default();
+        let (level, paused, backlog, receiver, packet_cost, busy_until, run_queue) =
+            Default::default();
         let (alive, release) = (Cell::new(true), machine.release.get());
         Self {
             address,
@@ -69,6 +76,9 @@ impl Process {
             paused,
             backlog,
             receiver,
+            packet_cost,
+            busy_until,
+            run_queue,
         }
     }
 
@@ -84,7 +94,50 @@ impl Process {
         self.backlog.borrow_mut().push(action);
     }
 
+    fn is_busy(&self) -> bool {
+        self.world.0.executor.now() < self.busy_until.get() || !self.run_queue.borrow().is_empty()
+    }
+
+    fn charge_for_packet(&self) {
+        let now = self.world.0.executor.now();
+        self.busy_until.update(|until| until.max(now) + self.packet_cost.get());
+    }
+
     pub fn act(self: &Rc<Self>, action: Action) {
+        if !self.is_busy() {
+            return self.run(action);
+        }
+        if self.run_queue.borrow().is_empty() {
+            self.await_turn();
+        }
+        self.run_queue.borrow_mut().push_back(action);
+    }
+
+    fn await_turn(self: &Rc<Self>) {
+        let executor = &self.world.0.executor;
+        executor.schedule(self.busy_until.get().max(executor.now() + 1), Event::Turn(self.clone()));
+    }
+
+    pub fn take_turn(self: &Rc<Self>) {
+        if self.world.0.executor.now() >= self.busy_until.get() {
+            let next = self.run_queue.borrow_mut().pop_front();
+            next.into_iter().for_each(|action| self.run(action));
+        }
+        if !self.run_queue.borrow().is_empty() {
+            self.await_turn();
+        }
+    }
+
+    /// A timer that has rung goes to the back of the queue, as it does on a real thread.
+    async fn until_free(self: &Rc<Self>) {
+        if self.is_busy() {
+            let (turn, has_come) = oneshot::channel();
+            self.act(Action::Job(Box::new(move || _ = turn.send(()))));
+            let _or_has_ended = has_come.await;
+        }
+    }
+
+    fn run(self: &Rc<Self>, action: Action) {
         if !self.is_alive() {
             self.world.0.executor.speak(Speaker::Dead);
             return;
@@ -102,6 +155,7 @@ impl Process {
             }
             Action::Wake(waker) => waker.wake(),
             Action::Receive(event) => {
+                self.charge_for_packet();
                 let receiver = self.receiver.borrow().clone();
                 if let Some(receiver) = receiver {
                     receiver(event);
@@ -134,7 +188,7 @@ impl Process {
     pub fn end(&self) {
         self.alive.set(false);
         self.paused.set(false);
-        drop((self.receiver.take(), self.backlog.take()));
+        drop((self.receiver.take(), self.backlog.take(), self.run_queue.take()));
     }
 
     fn now(&self) -> Time {
@@ -176,7 +230,7 @@ impl Platform for Simulated {
                 let slack = process.rng.borrow_mut().within(1..nanos(TIMER_SLACK));
                 Sleep::new(process.world.clone(), due.saturating_add(slack)).await;
                 if process.now() >= time {
-                    return;
+                    return process.until_free().await;
                 }
             }
         })
@@ -198,6 +252,7 @@ impl Platform for Simulated {
         let size = packet.head.len() + packet.bulk.len();
         assert!(size <= PACKET_MAX, "{:?} sent {size} bytes in one packet", self.0.address);
         if self.0.is_alive() && !self.0.machine.drive.has_tripped() {
+            self.0.charge_for_packet();
             self.0.world.send(Envelope { from: self.0.address, to, packet });
         }
     }

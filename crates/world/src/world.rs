@@ -279,6 +279,10 @@ impl World {
             Some(Event::Arrive(envelope)) => self.arrive(envelope),
             Some(Event::Reset { to, peer }) => self.reset_arrives(to, peer),
             Some(Event::Act(process, action)) => self.act(&process, action),
+            Some(Event::Turn(process)) => {
+                process.take_turn();
+                self.after_running(&process);
+            }
             None => match self.0.executor.poll_next() {
                 Some(owner) => owner.into_iter().for_each(|owner| self.after_running(&owner)),
                 None => return false,
