@@ -109,13 +109,6 @@ impl Client {
         let bypass = match self.bypass(shard, leader) {
             Some(bypass) => (bypass.since > sent).then_some(bypass)?,
             None => {
-                if *crate::herds::P > 0 {
-                    let mut probed = self.0.probed.borrow_mut();
-                    if probed.get(&shard).is_some_and(|at| host.now() - *at < Duration::from_millis(*crate::herds::P)) {
-                        return None;
-                    }
-                    probed.insert(shard, host.now());
-                }
                 let probe = probe_with(*detour.request.header());
                 self.0.rpc.call(leader, &probe, PROBE_WITHIN).await.err()?;
                 self.new_bypass(shard, leader)?

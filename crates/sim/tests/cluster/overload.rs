@@ -89,6 +89,7 @@ fn experiment() {
         tally.take();
         for second in 0..secs {
             if second == 2 {
+                if var("TOUCH", 0) > 0 { stage.c.set_attr(top, SetAttr { mode: Some(0o775), ..SetAttr::default() }).await.unwrap(); }
                 match var("FAULT", 0) {
                     0 => { let (w, c): (_, Cluster) = (stage.world.clone(), (**stage).clone()); drop(c); stage.world.spawn(async move { w.pause_role(leader, Role::Shard); w.sleep(MILLI * var("PAUSE", 1200) as u32).await; w.resume_role(leader, Role::Shard); }) }
                     1 => { let latency = MILLI * var("DISK", 500) as u32; stage.world.set_disk_faults(leader, DiskFaults { latency: latency..latency + latency / 4, ..DiskFaults::default() }) }
