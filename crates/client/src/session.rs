@@ -492,7 +492,7 @@ impl Client {
         let known = self.0.cache.borrow_mut().shard(shard).raise_term(term);
         if known != 0 && known < term {
             if let Some(channel) = self.0.channels.borrow().get(&shard) {
-                channel.slow_start.begin(self.0.map.get().sessions.len());
+                self.start_slowly(&channel.slow_start);
             }
             self.void_tokens(Some(shard));
             self.watch_again(Some(shard), Unknown::NotYet);

@@ -1,48 +1,71 @@
-//! Keeps a farm's mounts from swamping a shard's new leader.
+//! Keeps a large cluster's mounts from swamping one shard's leader.
 //!
 //! A new term voids the shard's tokens. If it holds a directory that all paths go through, every thread of every
-//! mount asks for that at once. A leader with seconds of those in its queue sends no heartbeats, so it is replaced,
-//! and its successor gets the same. So a mount begins with few such queries in flight, and has one more for each
-//! prompt reply. Those that wait mostly find what they wanted in the cache. Only time depends on any of this.
+//! mount asks for that at once. Replies are then late, and the probes, hedges and repeats that this brings are more
+//! than the leader can answer, so its queue never drains. Or it is replaced, and its successor gets the same.
+//!
+//! So a mount does as TCP does. After a new term or a timeout it has few queries in flight, and one more for each
+//! prompt reply. Those that wait mostly find what they wanted in the cache. For a while it takes lateness for load
+//! and not for a fault, and each timeout doubles the next. Only time depends on any of this
+//! (journal/decisions/failover/slow-start-at-a-new-leader.md).
 
 use std::{cell::Cell, pin::pin, time::Duration};
 
-use baton_host::{Gate, Host, Permit};
+use baton_host::{Gate, Host, Permit, Time};
+use baton_rpc::CallError;
 use baton_wire::{
     shard::{Query, Refusal},
     timing::HOLD,
 };
 
-use crate::{Result, doubt::DOUBT_AFTER, patience::Patience};
+use crate::{Client, Result, detour::Reply, doubt::DOUBT_AFTER, patience::Patience};
 
+/// A leader says that it is working after [`HOLD`], so silence for this long means trouble.
+const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(600));
+const ATTEMPT_MAX: Duration = ATTEMPT.saturating_mul(4);
 /// How many queries all mounts together may begin with, but each has one at least.
 const SHARED_LIMIT: u64 = 512;
-/// A limit as high as this is lifted. So a cluster of up to 16 mounts never has one.
+/// A limit as high as this is lifted. So none of this applies to a cluster of up to 16 mounts.
 const LIFTED_AT: u64 = 32;
+/// How long lateness is taken for load. It outlasts a new leader's notice, and the longest attempt.
+const EXCUSED_FOR: Duration = Duration::from_secs(4);
 
 /// For one shard.
 pub(crate) struct SlowStart {
     limit: Cell<u64>,
     turns: Gate,
+    timeout: Cell<Duration>,
+    excused_until: Cell<Time>,
     /// How often the leader has answered, or said that it is working.
     replies: Cell<u64>,
 }
 
 impl Default for SlowStart {
     fn default() -> Self {
-        Self { limit: Cell::new(LIFTED_AT), turns: Gate::new(u64::MAX), replies: Cell::new(0) }
+        Self {
+            limit: Cell::new(LIFTED_AT),
+            turns: Gate::new(u64::MAX),
+            timeout: Cell::new(ATTEMPT),
+            excused_until: Cell::default(),
+            replies: Cell::new(0),
+        }
     }
 }
 
 impl SlowStart {
-    pub(crate) fn begin(&self, mounts: usize) {
-        self.set_limit((SHARED_LIMIT / mounts.max(1) as u64).max(1));
-    }
-
-    /// Only the steps of a path are limited. No recall, lock or notice waits for its turn here.
+    /// Only the steps of a path are limited, since those are what all threads have in common.
     pub(crate) fn limits(&self, query: &Query) -> bool {
         self.limit.get() < LIFTED_AT
             && matches!(query, Query::Lookup { .. } | Query::Stat { .. } | Query::Enter { .. })
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout.get()
+    }
+
+    /// Whether a late reply is no reason to doubt the leader, or the way to it.
+    pub(crate) fn excuses_lateness(&self, now: Time) -> bool {
+        now < self.excused_until.get()
     }
 
     /// A turn is for one attempt, so a query that the leader holds keeps no other out for long. The wait
@@ -55,30 +78,63 @@ impl SlowStart {
         let mut turn = pin!(self.turns.enter(1));
         loop {
             let replies = self.replies.get();
-            if let Ok(turn) = host.timeout(HOLD, &mut turn).await {
-                return Ok(turn);
-            }
-            patience.check("a shard's new leader")?;
+            let outcome = host.timeout(HOLD, &mut turn).await;
             if self.replies.get() != replies {
                 patience.restart();
             }
-        }
-    }
-
-    pub(crate) fn note_reply<T>(&self, reply: &std::result::Result<T, Refusal>, took: Duration) {
-        let held = match reply {
-            Ok(_) => Duration::ZERO,
-            Err(Refusal::Working | Refusal::Advancing) => HOLD,
-            Err(_) => return,
-        };
-        self.replies.update(|count| count + 1);
-        if self.limit.get() < LIFTED_AT && took < held + DOUBT_AFTER {
-            self.set_limit(self.limit.get() + 1);
+            match outcome {
+                Ok(turn) => return Ok(turn),
+                Err(_) => patience.check("a shard's leader")?,
+            }
         }
     }
 
     fn set_limit(&self, limit: u64) {
         self.limit.set(limit);
         self.turns.resize(if limit < LIFTED_AT { limit } else { u64::MAX });
+    }
+}
+
+impl Client {
+    pub fn office(&self, shard: baton_wire::ShardId) -> (u32, u64) {
+        let map = self.0.map.get();
+        (map.shards[&shard].leader.unwrap().0, map.shards[&shard].term)
+    }
+
+    pub(crate) fn start_slowly(&self, pace: &SlowStart) {
+        self.start_slowly_with(pace, ATTEMPT);
+    }
+
+    /// Takes note of an attempt that was `sent` with this `timeout`.
+    pub(crate) fn note_reply(&self, pace: &SlowStart, reply: &Reply, sent: Time, timeout: Duration) {
+        let held = match reply {
+            Ok(Ok(_)) => Duration::ZERO,
+            Ok(Err(Refusal::Working | Refusal::Advancing)) => HOLD,
+            Err(CallError::TimedOut) => {
+                return self.start_slowly_with(pace, ATTEMPT_MAX.min(2 * timeout));
+            }
+            _ => return,
+        };
+        let now = self.0.host.now();
+        pace.replies.update(|count| count + 1);
+        if now - sent < ATTEMPT / 2 {
+            pace.timeout.set(ATTEMPT);
+        }
+        // Over a long link no reply is prompt, and the limit must not stay for ever.
+        let may_rise = now - sent < held + DOUBT_AFTER || !pace.excuses_lateness(now);
+        if may_rise && pace.limit.get() < LIFTED_AT {
+            pace.set_limit(pace.limit.get() + 1);
+        }
+    }
+
+    fn start_slowly_with(&self, pace: &SlowStart, timeout: Duration) {
+        let share = SHARED_LIMIT / self.0.map.get().sessions.len().max(1) as u64;
+        static OFF: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("XOFF").map_or(0, |it| it.parse().unwrap()));
+        let share = if *OFF & 8 != 0 { 1 } else { share };
+        if share < LIFTED_AT {
+            if *OFF & 1 == 0 { pace.set_limit(share.max(1)); }
+            if *OFF & 2 == 0 { pace.timeout.set(timeout); }
+            if *OFF & 4 == 0 { pace.excused_until.set(self.0.host.now() + EXCUSED_FOR); }
+        }
     }
 }

@@ -193,7 +193,10 @@ impl Mount {
                 let it = self.client.make(dir, &name(&format!("x{n}")), new(Kind::Dir)).await?.ino;
                 if it.shard() == dir.shard() { break it; }
             };
-            let files = futures::future::join_all((0..2000).map(async |n| self.client.make(cold, &name(&format!("f{n}")), new(Kind::File)).await.unwrap().ino)).await;
+            let mut files = Vec::new();
+            for n in 0..100 {
+                files.extend(futures::future::join_all((0..20).map(async |m| self.client.make(cold, &name(&format!("f{n}.{m}")), new(Kind::File)).await.unwrap().ino)).await);
+            }
             FILES.set(files).unwrap();
             println!("shard {}", dir.shard());
         }
@@ -206,8 +209,11 @@ impl Mount {
         let ms = Duration::from_millis;
         let rest = crowd.args.mounts() as u64 * 16 * 1000 / 500;
         let pacer = async {
+            let mut office = None;
             while crowd.phase() < Phase::Stopping {
                 tokio::time::sleep(ms(20)).await;
+                let now = client.office(top.shard());
+                if self.index == 0 && crowd.phase() == Phase::Measuring && office.replace(now) != Some(now) { println!("office {} {}", now.0, now.1); }
                 if client.cached_attr(top).is_none() { is_cold.notify(); }
             }
             is_cold.notify();
