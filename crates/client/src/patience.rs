@@ -33,11 +33,6 @@ impl<'a> Patience<'a> {
         wait.min(STEP_MAX)
     }
 
-    /// A wait within an attempt's time limit is no sign of a pause, so it counts in full.
-    pub(crate) fn note_attempt(&mut self, took: Duration, timeout: Duration) {
-        self.waited += took.min(timeout).saturating_sub(STEP_MAX);
-    }
-
     /// There has been progress.
     pub(crate) fn restart(&mut self) {
         self.waited = Duration::ZERO;

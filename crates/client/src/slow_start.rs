@@ -6,7 +6,7 @@
 //!
 //! So a mount does as TCP does. After a new term or a timeout it has few queries in flight, and one more for each
 //! prompt reply. Those that wait mostly find what they wanted in the cache. For a while it takes lateness for load
-//! and not for a fault, and each timeout doubles the next. Only time depends on any of this
+//! and not for a fault. Only time depends on any of this
 //! (journal/decisions/failover/slow-start-at-a-new-leader.md).
 
 use std::{cell::Cell, pin::pin, time::Duration};
@@ -20,21 +20,19 @@ use baton_wire::{
 
 use crate::{Client, Result, detour::Reply, doubt::DOUBT_AFTER, patience::Patience};
 
-/// A leader says that it is working after [`HOLD`], so silence for this long means trouble.
-const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(600));
-const ATTEMPT_MAX: Duration = ATTEMPT.saturating_mul(4);
+/// Up to so many mounts make a queue that drains by itself, so they do not start slowly.
+const FEW_MOUNTS: u64 = 48;
 /// How many queries all mounts together may begin with, but each has one at least.
 const SHARED_LIMIT: u64 = 512;
-/// A limit as high as this is lifted. So none of this applies to a cluster of up to 16 mounts.
+/// A limit that has risen to this is lifted.
 const LIFTED_AT: u64 = 32;
-/// How long lateness is taken for load. It outlasts a new leader's notice, and the longest attempt.
+/// How long lateness is taken for load. It outlasts a new leader's notice.
 const EXCUSED_FOR: Duration = Duration::from_secs(4);
 
 /// For one shard.
 pub(crate) struct SlowStart {
     limit: Cell<u64>,
     turns: Gate,
-    timeout: Cell<Duration>,
     excused_until: Cell<Time>,
     /// How often the leader has answered, or said that it is working.
     replies: Cell<u64>,
@@ -45,7 +43,6 @@ impl Default for SlowStart {
         Self {
             limit: Cell::new(LIFTED_AT),
             turns: Gate::new(u64::MAX),
-            timeout: Cell::new(ATTEMPT),
             excused_until: Cell::default(),
             replies: Cell::new(0),
         }
@@ -57,10 +54,6 @@ impl SlowStart {
     pub(crate) fn limits(&self, query: &Query) -> bool {
         self.limit.get() < LIFTED_AT
             && matches!(query, Query::Lookup { .. } | Query::Stat { .. } | Query::Enter { .. })
-    }
-
-    pub(crate) fn timeout(&self) -> Duration {
-        self.timeout.get()
     }
 
     /// Whether a late reply is no reason to doubt the leader, or the way to it.
@@ -96,45 +89,28 @@ impl SlowStart {
 }
 
 impl Client {
-    pub fn office(&self, shard: baton_wire::ShardId) -> (u32, u64) {
-        let map = self.0.map.get();
-        (map.shards[&shard].leader.unwrap().0, map.shards[&shard].term)
-    }
-
     pub(crate) fn start_slowly(&self, pace: &SlowStart) {
-        self.start_slowly_with(pace, ATTEMPT);
+        let mounts = self.0.map.get().sessions.len() as u64;
+        if mounts > FEW_MOUNTS {
+            pace.set_limit((SHARED_LIMIT / mounts).max(1));
+            pace.excused_until.set(self.0.host.now() + EXCUSED_FOR);
+        }
     }
 
-    /// Takes note of an attempt that was `sent` with this `timeout`.
-    pub(crate) fn note_reply(&self, pace: &SlowStart, reply: &Reply, sent: Time, timeout: Duration) {
+    /// Takes note of how an attempt that was `sent` then has ended.
+    pub(crate) fn note_reply(&self, pace: &SlowStart, reply: &Reply, sent: Time) {
         let held = match reply {
             Ok(Ok(_)) => Duration::ZERO,
             Ok(Err(Refusal::Working | Refusal::Advancing)) => HOLD,
-            Err(CallError::TimedOut) => {
-                return self.start_slowly_with(pace, ATTEMPT_MAX.min(2 * timeout));
-            }
+            Err(CallError::TimedOut) => return self.start_slowly(pace),
             _ => return,
         };
-        let now = self.0.host.now();
         pace.replies.update(|count| count + 1);
-        if now - sent < ATTEMPT / 2 {
-            pace.timeout.set(ATTEMPT);
-        }
+        let now = self.0.host.now();
         // Over a long link no reply is prompt, and the limit must not stay for ever.
         let may_rise = now - sent < held + DOUBT_AFTER || !pace.excuses_lateness(now);
         if may_rise && pace.limit.get() < LIFTED_AT {
             pace.set_limit(pace.limit.get() + 1);
-        }
-    }
-
-    fn start_slowly_with(&self, pace: &SlowStart, timeout: Duration) {
-        let share = SHARED_LIMIT / self.0.map.get().sessions.len().max(1) as u64;
-        static OFF: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("XOFF").map_or(0, |it| it.parse().unwrap()));
-        let share = if *OFF & 8 != 0 { 1 } else { share };
-        if share < LIFTED_AT {
-            if *OFF & 1 == 0 { pace.set_limit(share.max(1)); }
-            if *OFF & 2 == 0 { pace.timeout.set(timeout); }
-            if *OFF & 4 == 0 { pace.excused_until.set(self.0.host.now() + EXCUSED_FOR); }
         }
     }
 }

@@ -144,6 +144,7 @@ impl Mount {
         self.daemon.borrow().clone()
     }
 
+    /// For tasks that call the [`client`](Self::client) directly, and so leave no history.
     pub fn host(&self) -> Host {
         self.daemon().host
     }

@@ -4,7 +4,9 @@ use std::{rc::Rc, time::Duration};
 
 use baton_wire::{Address, NodeId, Role};
 
-use crate::{rng::nanos, DRIFT_MAX_PPM, DiskFaults, Snapshot, World, log::Speaker, process::Process};
+use crate::{
+    DRIFT_MAX_PPM, DiskFaults, Snapshot, World, log::Speaker, process::Process, rng::nanos,
+};
 
 impl World {
     /// Whether any of the node's roles has started and not died. A paused node is running.

@@ -43,8 +43,6 @@ enum Load {
     Append,
     /// Append to it and close a duplicate, keeping it open
     Hold,
-    /// Experiment
-    Walk,
 }
 
 #[derive(clap::Args)]
@@ -150,7 +148,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         ms(0.99),
         tally.requests as f64 / tasks,
     );
-    println!("longest {:.0} ms, failed {}", tally.times.last().unwrap().as_secs_f64() * 1e3, tally.failed);
     println!("{}", spent.describe(tasks, took));
     if let Some((time, names)) = tally.slowest_listing {
         println!("slowest listing: {:.2} s for {names} names", time.as_secs_f64());

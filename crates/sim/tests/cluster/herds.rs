@@ -20,8 +20,8 @@ use futures::future::{join, join_all};
 use crate::script::*;
 
 const MOUNTS: usize = 400;
-/// Enough for a limit, of 12.
-const FEW_MOUNTS: usize = 32;
+/// With the stage's own, these make a limit of 9.
+const FEW_MOUNTS: usize = 48;
 const THREADS: u32 = 16;
 const SHOWS: u64 = 8;
 const FILES: u64 = 2000;
@@ -58,12 +58,13 @@ fn chmod(mode: u16) -> SetAttr {
 
 impl Tree {
     async fn plant(stage: &Stage, files: u64) -> Self {
-        let make = async |dir, text: String, kind| {
-            stage.c.make(dir, &name(&text), kind, 0).await.unwrap()
-        };
+        let make =
+            async |dir, text: String, kind| stage.c.make(dir, &name(&text), kind, 0).await.unwrap();
         let top = stage.far_directory().await;
         let mut shows = Vec::new();
-        while shows.len() < SHOWS as usize || shows.last().map(|it: &Ino| it.shard()) != Some(top.shard()) {
+        while shows.len() < SHOWS as usize
+            || shows.last().map(|it: &Ino| it.shard()) != Some(top.shard())
+        {
             shows.push(make(top, format!("show{}", shows.len()), Kind::Dir).await);
         }
         let dir = shows[shows.len() - 1];
@@ -105,15 +106,18 @@ impl Farm {
                 }
             }
         };
-        join(watch_cache, join_all((0..THREADS).map(|_| self.run_thread(&mount, &would_miss)))).await;
+        join(watch_cache, join_all((0..THREADS).map(|_| self.run_thread(&mount, &would_miss))))
+            .await;
     }
 
     async fn run_thread(&self, mount: &Mount, would_miss: &Signal) {
         let (host, client, Tree { top, files }) = (mount.host(), mount.client(), &self.tree);
-        let below = |time: Duration| Duration::from_nanos(host.random_below(time.as_nanos() as u64));
+        let below =
+            |time: Duration| Duration::from_nanos(host.random_below(time.as_nanos() as u64));
         let mut due = host.now() + below(REST);
         while !self.is_over.get() {
-            let is_due = matches!(race(host.sleep_until(due), would_miss.wait()).await, Either::Left(()));
+            let is_due =
+                matches!(race(host.sleep_until(due), would_miss.wait()).await, Either::Left(()));
             match is_due {
                 true => due = host.now() + below(2 * REST),
                 false => host.sleep(below(WALK_EVERY)).await,
@@ -245,7 +249,8 @@ fn queries_that_a_new_leader_holds_keep_no_others_out() {
         // Each of these shows the change of a mount whose caches have yet to catch up, and that has died.
         let (held, free) = tree.files.split_at(THREADS as usize);
         stat_all(stage, A, held).await;
-        join_all(held.iter().map(async |it| stage.a.set_attr(*it, chmod(0o600)).await.unwrap())).await;
+        join_all(held.iter().map(async |it| stage.a.set_attr(*it, chmod(0o600)).await.unwrap()))
+            .await;
         stage.world.power_cut(A);
         let began = stage.world.now();
         let time = async |files| {

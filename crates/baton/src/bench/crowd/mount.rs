@@ -31,7 +31,6 @@ use crate::dev::Cluster;
 /// Above the numbers that `baton dev` gives out.
 const FIRST_NODE: u32 = 5000;
 const WRITING: Access = Access { read: false, write: true, sync: false };
-static FILES: std::sync::OnceLock<Vec<Ino>> = std::sync::OnceLock::new();
 const LOG: &str = "manifest";
 const LIST_EVERY: Duration = Duration::from_secs(1);
 
@@ -62,7 +61,6 @@ pub struct Crowd {
 pub struct Tally {
     pub times: Vec<Duration>,
     pub requests: u64,
-    pub failed: u64,
     /// With the number of names in it.
     pub slowest_listing: Option<(Duration, usize)>,
 }
@@ -157,15 +155,13 @@ impl Mount {
             _ => None,
         };
         self.finish_and_await(Phase::Warming).await;
-        if args.load == Load::Walk {
-            self.walk(dir).await?;
-        } else if self.index < args.active() {
+        if self.index < args.active() {
             self.work(dir, kept).await?;
         } else if self.index < args.active() + args.listers {
             self.keep_listing(dir).await?;
         }
         self.finish_and_await(Phase::Auditing).await;
-        if self.index == args.mounts() - 1 && args.load != Load::Walk {
+        if self.index == args.mounts() - 1 {
             self.audit(dir).await?;
         }
         self.finish_and_await(Phase::Leaving).await;
@@ -183,67 +179,7 @@ impl Mount {
         let own = name(&format!("crowd.{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros()));
         let dir = self.client.make(Ino::ROOT, &own, new(Kind::Dir)).await?.ino;
         self.client.make(dir, &name(LOG), new(Kind::File)).await?;
-        if self.crowd.args.load == Load::Walk {
-            for show in 0..8 {
-                self.client.make(dir, &name(&format!("show{show}")), new(Kind::Dir)).await?;
-            }
-            let mut n = 0;
-            let cold = loop {
-                n += 1;
-                let it = self.client.make(dir, &name(&format!("x{n}")), new(Kind::Dir)).await?.ino;
-                if it.shard() == dir.shard() { break it; }
-            };
-            let mut files = Vec::new();
-            for n in 0..100 {
-                files.extend(futures::future::join_all((0..20).map(async |m| self.client.make(cold, &name(&format!("f{n}.{m}")), new(Kind::File)).await.unwrap().ino)).await);
-            }
-            FILES.set(files).unwrap();
-            println!("shard {}", dir.shard());
-        }
         Ok(dir)
-    }
-
-    async fn walk(&self, top: Ino) -> Result<()> {
-        use baton_host::{Either, race};
-        let (crowd, client, is_cold) = (&self.crowd, &self.client, baton_host::Signal::default());
-        let ms = Duration::from_millis;
-        let rest = crowd.args.mounts() as u64 * 16 * 1000 / 500;
-        let pacer = async {
-            let mut office = None;
-            while crowd.phase() < Phase::Stopping {
-                tokio::time::sleep(ms(20)).await;
-                let now = client.office(top.shard());
-                if self.index == 0 && crowd.phase() == Phase::Measuring && office.replace(now) != Some(now) { println!("office {} {}", now.0, now.1); }
-                if client.cached_attr(top).is_none() { is_cold.notify(); }
-            }
-            is_cold.notify();
-        };
-        let thread = async |_| {
-            let random = |below: u64| std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0) % below;
-            let mut due = Instant::now() + ms(random(rest));
-            while crowd.phase() < Phase::Stopping {
-                let is_own = matches!(race(sleep_until(due), is_cold.wait()).await, Either::Left(()));
-                if is_own { due = Instant::now() + ms(random(2 * rest)) } else { tokio::time::sleep(ms(random(32))).await }
-                let began = Instant::now();
-                let outcome = async {
-                    client.stat(top).await?;
-                    client.lookup(top, &name(&format!("show{}", random(8)))).await?;
-                    let file = FILES.get().unwrap()[random(2000) as usize];
-                    match if is_own { random(10) } else { 10 } {
-                        0 => client.set_attr(file, baton_wire::fs::SetAttr { mode: Some(0o600), ..Default::default() }).await.map(drop),
-                        1..10 => client.stat(file).await.map(drop),
-                        _ => Ok(()),
-                    }
-                }.await;
-                if crowd.phase() >= Phase::Measuring {
-                    let mut tally = crowd.tally();
-                    tally.times.push(began.elapsed());
-                    tally.failed += u64::from(outcome.is_err());
-                }
-            }
-        };
-        futures::future::join(pacer, futures::future::join_all((0..16).map(thread))).await;
-        Ok(())
     }
 
     async fn log(&self, dir: Ino) -> Result<Ino> {
