@@ -77,6 +77,7 @@ Writing 30 million small files took 279 s.
 **One slow leader held the farm up.** The longest waits of the first row, 13 s, were commits at one shard, and 718 calls of the second gave up on that shard after 15 s. Its mean share is 50 commits a second.
 A mount has 16 threads, and each stays until its call ends, so in time most of them wait at the slowest leader. Nothing moved that shard to a quicker node, and no node was marked slow. We do not know whether its disk or its processor was the cause.
 Three more nodes were awaited nearly as often, one of them for recalls.
+[That reading proved wrong](../decisions/failover/slow-start-at-a-new-leader.md): the shard had three leaders in turn, and the mounts seem to have swamped each.
 
 **And an operation costs too much.** It took 12 requests from the kernel and 2.3 to shards, against 4.8 and 1.2 with a million files on 64 machines, since most directories are cold too. That is 1.5 ms of the daemons' CPU, and as much again outside them.
 So 200,000 a second would take four fifths of these cores, with no reads.
