@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,7 @@ pub enum Line {
     Episode(Episode),
 }
 
-pub struct Writer(File);
+pub struct Writer(Mutex<File>);
 
 impl Writer {
     /// Starts a new file in `dir`.
@@ -39,14 +40,17 @@ impl Writer {
         let path = dir.join(format!("{label}-{:08x}.jsonl", fastrand::u32(..)));
         let file = fs::create_dir_all(dir)
             .and_then(|()| File::options().append(true).create_new(true).open(&path));
-        Ok(Self(file.with_context(|| format!("creating {}", path.display()))?))
+        Ok(Self(file.with_context(|| format!("creating {}", path.display()))?.into()))
     }
 
-    /// One `write` a line, so threads need no lock and nothing waits in a buffer.
+    /// One `write` a line, so nothing waits in a buffer.
+    ///
+    /// A kill can cut that `write` short before it has reached the other threads. The lock keeps
+    /// them from adding lines after the cut one, which must be the last.
     pub fn write(&self, line: &Line) -> io::Result<()> {
         let mut bytes = serde_json::to_vec(line)?;
         bytes.push(b'\n');
-        (&self.0).write_all(&bytes)
+        self.0.lock().expect("writing does not panic").write_all(&bytes)
     }
 }
 
@@ -162,5 +166,34 @@ impl History {
             Some(Err(errno)) => io::Error::from_raw_os_error(*errno).to_string(),
         };
         format!("{start:.6}..{end:.6} node {}: {:?} -> {ending}", call.node, call.op)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{os::fd::OwnedFd, thread};
+
+    use super::*;
+
+    /// A pipe takes a long line in pieces, and lets other writers in between them, as a kill does.
+    #[test]
+    fn no_line_follows_an_unfinished_one() {
+        const THREADS: usize = 4;
+        let (output, input) = io::pipe().unwrap();
+        let writer = Writer(File::from(OwnedFd::from(input)).into());
+        let reader = thread::spawn(|| {
+            thread::sleep(std::time::Duration::from_millis(200));
+            io::read_to_string(output).unwrap()
+        });
+        let names = vec![u64::MAX; 20_000];
+        let line = Line::End { id: 0, at: 0, outcome: Ok(Answer::Census(names)) };
+        thread::scope(|scope| {
+            for _ in 0..THREADS {
+                scope.spawn(|| writer.write(&line).unwrap());
+            }
+        });
+        drop(writer);
+        let whole = serde_json::to_string(&line).unwrap() + "\n";
+        assert!(reader.join().unwrap() == whole.repeat(THREADS), "lines were mixed");
     }
 }
