@@ -31,7 +31,10 @@ fn up_lays_out_five_nodes_and_down_keeps_their_data() {
     cluster.sh("for i in 0 1 2 3 4; do
         mountpoint -q mnt/$i; test -d data/$i; test -f log/$i.log; kill -0 $(cat pid/node-$i.pid)
     done");
-    assert_eq!(cluster.status()["ready"], true);
+    let status = cluster.status();
+    assert_eq!(status["ready"], true);
+    let shards_led = |node: usize| status["nodes"][node]["shards_led"].as_array().unwrap().len();
+    assert_eq!([0, 1, 2, 3, 4].map(shards_led), [1; 5], "a hand-over is still to come");
     let frame = "pixels ".repeat(100_000);
     write(&cluster, 0, "frame", &frame);
     assert!(read(&cluster, 4, "frame") == frame);

@@ -34,7 +34,8 @@ pub fn up(
     baton_os::raise_file_limit();
     create_public_dir(dir)?;
     let lock = Cluster::lock(dir)?;
-    let cluster = if Cluster::exists(dir) {
+    let is_new = !Cluster::exists(dir);
+    let cluster = if !is_new {
         let mut cluster = Cluster::open(dir)?;
         cluster.racks = racks.or(cluster.racks);
         let changed = cluster
@@ -59,7 +60,7 @@ pub fn up(
 
     let ready = started.and_then(|started| {
         firewall::heal(&cluster, &[])?;
-        ready::await_cluster(&cluster, &started)
+        ready::await_cluster(&cluster, &started, is_new)
     });
     if ready.is_err() {
         stop(&cluster, &stopped)?;

@@ -9,7 +9,7 @@ use baton_wire::{
     admin::{GetMap, GetStatus},
     audit::Scan,
     council::WatchMap,
-    map::{Standing, VOTERS},
+    map::{ShardInfo, Standing, VOTERS},
     timing::HOLD,
 };
 use futures::future::join_all;
@@ -31,11 +31,13 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(500);
 /// For a node that is cut off, or in a cluster that may have no quorum.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(3);
+/// A new cluster serves whoever leads its shards, so it is ready after this in any case.
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
 const LOG_LINES: usize = 10;
 
 /// Waits until every node has joined and mounted, and every shard answers.
-pub fn await_cluster(cluster: &Cluster, started: &[Process]) -> Result<()> {
+pub fn await_cluster(cluster: &Cluster, started: &[Process], is_new: bool) -> Result<()> {
     let patience = PATIENCE + PATIENCE_PER_NODE * cluster.members.len() as u32;
     let stalled = watch(cluster, started, patience, async |admin, stage| {
         stage.set("the council has elected no leader");
@@ -44,6 +46,10 @@ pub fn await_cluster(cluster: &Cluster, started: &[Process]) -> Result<()> {
         let members = cluster.nodes().filter(|node| standing(node) != Some(Standing::Removed));
         await_nodes(cluster, &members.collect::<Vec<_>>(), admin, stage).await;
         stage.set("some shards do not answer");
+        if is_new {
+            let hand_overs = await_preferred_leaders(admin);
+            let _ = admin.rpc.host().timeout(HAND_OVER_PATIENCE, hand_overs).await;
+        }
         while !admin.council.call(&GetStatus).await.ready || !shards_answer(admin).await {
             admin.rpc.host().sleep(POLL).await;
         }
@@ -150,6 +156,15 @@ async fn await_agent(cluster: &Cluster, node: usize, Admin { rpc, .. }: &Admin) 
             return eprintln!("node {node} cannot store:\n{}", log_tail(cluster, node));
         }
         rpc.host().sleep(POLL).await;
+    }
+}
+
+/// Now and then another node wins a shard's first election, and hands the lead over a moment afterwards.
+/// That voids the mounts' tokens, which would upset whatever is tested or timed first.
+async fn await_preferred_leaders(admin: &Admin) {
+    let is_settled = |shard: &ShardInfo| shard.leader == shard.preferred;
+    while !admin.council.call(&GetMap).await.shards.values().all(is_settled) {
+        admin.rpc.host().sleep(POLL).await;
     }
 }
 
