@@ -14,3 +14,5 @@ These were written before any machine was started. [The largest run so far](400-
 Only 1,000 machines can answer these, and one core each is the least. Four hundred of them then run `shot` alone, for the ratio, and eight rehearse it all first.
 
 **We were refused more than 500 machines.** So the questions go to 1,000 nodes on 500 machines of two cores, with 400 nodes on 200 of them for the ratio. Before that, the 500 run `shot` with one node on each.
+
+After that run, and before a second, we added one: does [starting slowly at a new leader](../decisions/failover/slow-start-at-a-new-leader.md), which has not run on separate machines, end the collapse that the first showed?
