@@ -30,7 +30,7 @@ We ran it again after K24's fix, on one of the machines that had lost least to i
 
 ## The answers
 
-[docs/scale.md](../../docs/scale.md) has them. Question 6 is a yes, 5 and 7 are in part, and the others are not.
+[Another entry](0-3-0-at-400-nodes.md) has them. Question 6 is a yes, 5 and 7 are in part, and the others are not.
 
 **Our wrong guess was that prefetch spoils `shot`'s p99.** It moved 533 GB in two minutes, where the old build moved 94. But with it off the median task took 692 ms, not 424, and the p99 rose too.
 That run fetched just what the old build does, for a fifth more CPU, and its median was 37 and 54% longer than that build's two. So a cold task has probably become slower, and prefetch hides it. It is one run, and had the most starved machine.

@@ -2,7 +2,7 @@
 
 **Problem.** The first runs at 400 nodes left four things missed or unexplained. `shot`'s p99 was three times that of eight nodes. Cold operations
 per node fell by 56% from 10 machines to 200. With 30 million files a failover took 4.1 s and a lookup 3.6 requests. And `fsck` could not finish.
-[docs/scale.md](../../docs/scale.md) describes the machines. *Local* figures are from a 32-core machine that was busy with other work, so trust their counts
+[Another entry](0-3-0-at-400-nodes.md#what-it-ran-on) describes the machines. *Local* figures are from a 32-core machine that was busy with other work, so trust their counts
 more than their times.
 
 ## The comparison was not like for like

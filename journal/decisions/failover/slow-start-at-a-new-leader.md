@@ -80,6 +80,6 @@ In the second run of the first row the mounts saw no new term at all: the backlo
 In a larger one, for 4 s after a new term or a timeout, a cut link costs a mount 0.9 s instead of 0.15. A second silent death in that time is noticed only by the missing heartbeats.
 While a new leader may show some things and not others, a mount's query for the first kind can wait behind those for the second, until the notice has settled.
 
-**No gain has been shown on separate machines.** The peak was not repeated. With 1,000 nodes, `shot` collapsed at its frames' shard with and without it, and did 76 tasks a second against 80, on other machines.
+**No gain has been shown on separate machines.** The peak was not repeated. [With 1,000 nodes](../../measurements/1000-nodes.md), `shot` collapsed at its frames' shard with and without it, and did 76 tasks a second against 80, on other machines.
 It only moves the limit: one request from each mount must still fit into about a second. Changes, opens and reads are not limited, so a directory that all mounts write to can still swamp its leader.
 The rest of the cure is at the leader, which should serve its peers and timers ahead of mounts, and drop requests that nobody awaits any longer. That changes how every connection is read, and was not built.
