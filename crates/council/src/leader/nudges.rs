@@ -68,7 +68,8 @@ impl Leader {
                     expiry: if is_urgent(map) { map.expiry } else { last.expiry },
                 }
             };
-            self.host().sleep(self.per_node(GAP_PER_NODE)).await;
+            let times: u32 = std::env::var("GAP").map_or(1, |it| it.parse().unwrap());
+            self.host().sleep(self.per_node(GAP_PER_NODE) * times).await;
         }
     }
 

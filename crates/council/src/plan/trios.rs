@@ -155,7 +155,8 @@ impl Layout<'_> {
     }
 
     pub(super) fn may_close_another(&self) -> bool {
-        self.closed_trios < self.trio_count / CLOSED_SHARE
+        thread_local!(static CAP: usize = std::env::var("MOVES").map_or(usize::MAX, |it| it.parse().unwrap()));
+        self.closed_trios < (self.trio_count / CLOSED_SHARE).min(CAP.with(|it| *it))
     }
 
     pub(super) fn has_time_to_copy(&self, at: At) -> bool {
