@@ -567,8 +567,3 @@ impl Client {
         self.0.renew_now.notify();
     }
 }
-impl Client {
-    pub fn is_renewing_exp(&self) -> bool {
-        self.window().is_some()
-    }
-}

@@ -123,7 +123,7 @@ impl Cluster {
     /// Starts the nodes on the disks that they have in this world, which are of the cluster `name`.
     pub fn resume(world: World, name: u64, racks: Vec<String>, tuning: Tuning) -> Self {
         let seeds: Vec<_> =
-            (0..5).map(NodeId).map(|it| (it, endpoint(it))).collect();
+            (0..racks.len() as u32).map(NodeId).map(|it| (it, endpoint(it))).collect();
         let operator = Rpc::new(world.host(OPERATOR, Role::Admin));
         let council = CouncilLink::new(operator.clone(), &seeds);
         let (history, nodes, stops) = Default::default();
@@ -408,13 +408,6 @@ impl Cluster {
             let host = self.world.host(node, Role::Council);
             return host.spawn(baton_council::stand_aside(host.clone(), config).map(drop));
         }
-        if std::env::var("LIGHT").is_ok() {
-            let (stops, _stopped) = mpsc::unbounded();
-            let council = |host| baton_council::run(host, config.clone());
-            self.play(node, Role::Council, council, baton_council::Error::is_damage, &stops);
-            let (host, store) = (self.world.host(node, Role::Shard), self.world.host(node, Role::Store));
-            return host.clone().spawn(stand_in(host, store, config.seeds));
-        }
         loop {
             let (stops, mut stopped) = mpsc::unbounded();
             let council = |host| baton_council::run(host, config.clone());
@@ -496,51 +489,5 @@ impl Tuning {
                 (100_000, 12, 100_000);
         }
         config
-    }
-}
-
-/// Says to the council what a shard and a store would, and stores nothing.
-async fn stand_in(host: Host, store: Host, seeds: Vec<Seed>) {
-    use baton_wire::{Address, council::*};
-    let (node, rpc) = (host.node(), Rpc::new(host.clone()));
-    let watch = baton_rpc::MapWatch::follow_agent(rpc.clone()).await;
-    let link = CouncilLink::new(Rpc::new(store.clone()), &seeds);
-    let led = Vec::from_iter(
-        watch.get().shards.iter().filter(|it| it.1.preferred == Some(node) && it.1.term == 0).map(|it| *it.0),
-    );
-    for shard in led {
-        let (council, pause) = (watch.council().clone(), host.sleep(Duration::from_millis(300)));
-        host.spawn(async move {
-            pause.await;
-            council.call(&Announce { shard, term: 1, index: 1 }).await;
-        });
-    }
-    let (mut begun, mut version, mut mine) = (std::collections::BTreeSet::new(), 0, Vec::new());
-    loop {
-        if version != watch.get().version {
-            let map = watch.get();
-            version = map.version;
-            let member = |info: &baton_wire::map::TrioInfo| info.members.iter().find(|it| it.node == node).map(|it| it.complete);
-            mine = map.trios.iter().filter_map(|(trio, info)| Some((*trio, info.epoch, member(info)?))).collect();
-        }
-        for &(trio, epoch, _) in mine.iter().filter(|it| !it.2) {
-            if begun.insert((trio, epoch)) {
-                let (link, pause) = (link.clone(), store.sleep(Duration::from_millis(500 + host.random_below(3000))));
-                store.spawn(async move {
-                    pause.await;
-                    link.call(&ReportComplete { trio, epoch }).await;
-                });
-            }
-        }
-        let size = |trio: u32| u64::from((trio.wrapping_mul(2654435761).rotate_left(13).wrapping_mul(0x85eb_ca6b) >> 28).count_ones().pow(2)) * 180_000;
-        let trios = mine.iter().filter(|it| it.2).map(|it| (it.0, size(it.0.0))).collect();
-        let copies = Copies {
-            trios: mine.iter().filter(|it| it.1 > 1).map(|it| (it.0, Soundness::Vouched)).collect(),
-            known: 0,
-        };
-        let agent = Address { node, role: Role::Council };
-        rpc.cast(agent, &StoreLoad { trios, copies, ..StoreLoad::default() });
-        rpc.cast(agent, &OnProbation(Vec::new()));
-        host.sleep(Duration::from_secs(1)).await;
     }
 }

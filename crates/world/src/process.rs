@@ -98,11 +98,9 @@ impl Process {
         self.world.0.executor.now() < self.busy_until.get() || !self.run_queue.borrow().is_empty()
     }
 
-    fn charge_for_packet(&self, bytes: usize) {
-        thread_local!(static BYTE: f64 = std::env::var("BYTE_NS").map_or(0.0, |it| it.parse().unwrap()));
+    fn charge_for_packet(&self) {
         let now = self.world.0.executor.now();
-        let extra = if self.packet_cost.get() > 0 { (BYTE.with(|it| *it) * bytes as f64) as u64 } else { 0 };
-        self.busy_until.update(|until| until.max(now) + self.packet_cost.get() + extra);
+        self.busy_until.update(|until| until.max(now) + self.packet_cost.get());
     }
 
     pub fn act(self: &Rc<Self>, action: Action) {
@@ -157,7 +155,7 @@ impl Process {
             }
             Action::Wake(waker) => waker.wake(),
             Action::Receive(event) => {
-                self.charge_for_packet(0);
+                self.charge_for_packet();
                 let receiver = self.receiver.borrow().clone();
                 if let Some(receiver) = receiver {
                     receiver(event);
@@ -254,7 +252,7 @@ impl Platform for Simulated {
         let size = packet.head.len() + packet.bulk.len();
         assert!(size <= PACKET_MAX, "{:?} sent {size} bytes in one packet", self.0.address);
         if self.0.is_alive() && !self.0.machine.drive.has_tripped() {
-            self.0.charge_for_packet(size);
+            self.0.charge_for_packet();
             self.0.world.send(Envelope { from: self.0.address, to, packet });
         }
     }

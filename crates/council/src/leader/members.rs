@@ -19,23 +19,6 @@ use crate::{
 const VOUCH_POLL: Duration = Duration::from_millis(50);
 
 impl Leader {
-    /// Experiment: beyond `MAPS` whole maps a second, a caller is told to ask again.
-    pub(super) async fn ration_maps(&self, have: u64) {
-        thread_local! {
-            static RATE: u64 = std::env::var("MAPS").map_or(0, |it| it.parse().unwrap());
-            static SPENT: std::cell::Cell<(u64, u64)> = const { std::cell::Cell::new((0, 0)) };
-        }
-        let rate = RATE.with(|it| *it);
-        if rate > 0 && self.council.state().history.since(have).base.is_some() {
-            let (slot, (last, spent)) = (self.host().now().0 / 300_000_000, SPENT.get());
-            let spent = if slot == last { spent } else { 0 };
-            SPENT.set((slot, spent + 1));
-            if spent >= rate * 3 / 10 {
-                std::future::pending().await
-            }
-        }
-    }
-
     pub async fn check_in(self: Rc<Self>, node: NodeId, asked: CheckIn) -> Answer<CheckedIn> {
         self.check_life(asked.life)?;
         self.confirm().await?;
@@ -96,7 +79,6 @@ impl Leader {
             self.roster.borrow_mut().hear(node, report);
         }
         self.confirm().await?;
-        self.ration_maps(have).await;
         let state = self.council.state();
         let is_seat = state.map().council.members.iter().any(|seat| seat.node == node);
         Ok(state.admits(node, disk).map(|()| Briefing {

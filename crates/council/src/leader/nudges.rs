@@ -68,8 +68,7 @@ impl Leader {
                     expiry: if is_urgent(map) { map.expiry } else { last.expiry },
                 }
             };
-            let times: u32 = std::env::var("GAP").map_or(1, |it| it.parse().unwrap());
-            self.host().sleep(self.per_node(GAP_PER_NODE) * times).await;
+            self.host().sleep(self.per_node(GAP_PER_NODE)).await;
         }
     }
 

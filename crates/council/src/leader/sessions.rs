@@ -128,7 +128,6 @@ impl Leader {
         self.leases.borrow_mut().hear(session, renew.acknowledged);
         self.laggards.borrow_mut().hear(node, renew.lag, arrived);
         self.confirm().await?;
-        self.ration_maps(renew.have).await;
         let exists = |state: &State| state.is_live(session) || state.map().has_expired(session);
         if !exists(&self.council.state()) {
             tracing::warn!(%session, "refused to renew a session that was never started");

@@ -597,34 +597,3 @@ fn files_that_come_and_go_on_nearly_empty_disks_move_nothing() {
     }
     assert_eq!(model.steps[steps..], []);
 }
-
-#[test]
-fn exp_return() {
-    for nodes in [400u32, 500, 1000] { for lag in [false, true] {
-        let mut model = Model::found(nodes, 500);
-        let trios = model.map().trios.len() as u64;
-        let mut x = 88172645463325252u64;
-        for _ in 0..nodes * 25 {
-            x ^= x << 13; x ^= x >> 7; x ^= x << 17;
-            *model.sizes.entry(TrioId((x % trios) as u32)).or_default() += 500 << 10;
-        }
-        model.run(3);
-        model.up.remove(&NodeId(1)); model.up.remove(&NodeId(345));
-        model.run(70);
-        println!("nodes {nodes} lag {lag} map bytes {} skew {:.2} steps so far {}", Level::NEWEST.encode(&model.map()).len(), model.skew(), model.steps.len());
-        model.up.insert(NodeId(1), TERABYTE); model.up.insert(NodeId(345), TERABYTE);
-        let mut total = 0;
-        for round in 0..30 {
-            model.report(); model.steer_groups(); if !lag || round % 10 == 0 { model.copy_trios(); }
-            let cpu = || std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse::<u64>().unwrap();
-            let t = cpu();
-            let steps = model.planner.plan(&model.council.state(), &model.roster, round >= 2);
-            let t2 = cpu();
-            let (n, v) = (steps.len(), model.council.state().map().version);
-            model.log(Command::Plan(steps)).unwrap();
-            total += n;
-            if round < 8 || n > 100 || t2 - t > 200_000_000 { println!("  round {round}: plan {} ms, apply {} ms, {n} steps, {} changes", (t2 - t) / 1000000, (cpu() - t2) / 1000000, model.council.state().map().version - v); }
-        }
-        println!("  total {total}");
-    }}
-}

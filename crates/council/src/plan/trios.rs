@@ -155,8 +155,7 @@ impl Layout<'_> {
     }
 
     pub(super) fn may_close_another(&self) -> bool {
-        thread_local!(static CAP: usize = std::env::var("MOVES").map_or(usize::MAX, |it| it.parse().unwrap()));
-        self.closed_trios < (self.trio_count / CLOSED_SHARE).min(CAP.with(|it| *it))
+        self.closed_trios < self.trio_count / CLOSED_SHARE
     }
 
     pub(super) fn has_time_to_copy(&self, at: At) -> bool {

@@ -16,7 +16,7 @@ use super::{GroupId, Seated};
 use crate::{history::History, messages::Stamp};
 
 /// Beyond about this many changes, it is cheaper to send the whole map.
-fn depth() -> usize { std::env::var("DEPTH").map_or(1024, |it| it.parse().unwrap()) }
+const HISTORY_DEPTH: usize = 1024;
 
 pub struct State {
     pub history: History,
@@ -92,7 +92,7 @@ impl Row {
 
 impl Default for State {
     fn default() -> Self {
-        let history = History::new(ClusterMap::default(), depth());
+        let history = History::new(ClusterMap::default(), HISTORY_DEPTH);
         let (disks, nonces, revoked_at, announced_at, seated, written_off) = Default::default();
         Self {
             history,
@@ -119,7 +119,7 @@ impl State {
             }
         }
         (map.version, map.turnover) = (state.map().version, state.map().turnover);
-        state.history = History::new(map, depth());
+        state.history = History::new(map, HISTORY_DEPTH);
         Ok(state)
     }
 
@@ -127,7 +127,7 @@ impl State {
         match row {
             Row::Counters { version, last_serial, turnover } => {
                 let map = ClusterMap { version, turnover, ..self.map().clone() };
-                self.history = History::new(map, depth());
+                self.history = History::new(map, HISTORY_DEPTH);
                 self.last_serial = last_serial;
             }
             Row::Map(change) => self.history.apply(change),
