@@ -24,11 +24,6 @@ impl History {
         &self.map
     }
 
-    /// From now on, keeps at least this many changes.
-    pub fn deepen(&mut self, depth: usize) {
-        self.depth = self.depth.max(depth);
-    }
-
     pub fn apply(&mut self, change: MapChange) {
         if self.recent.len() >= self.depth {
             self.recent.pop_front();

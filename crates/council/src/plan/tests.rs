@@ -571,23 +571,6 @@ fn in_a_large_cluster_trios_are_distinct_and_partners_seldom_repeat() {
     }
 }
 
-/// Sending the whole map to every node at once keeps a leader from its heartbeats.
-#[test]
-fn a_large_cluster_evens_out_without_anyone_needing_the_whole_map() {
-    let mut model = Model::found(400, 10);
-    let size = |trio: &TrioId| (u64::from(trio.0).pow(2) * 37 % 101).pow(8) >> 22;
-    model.sizes = model.map().trios.keys().map(|trio| (*trio, size(trio))).collect();
-    model.run(1);
-    let mut copy = model.map();
-    model.register(400, rack(400, 10), TERABYTE);
-    model.run(3);
-    let update = model.council.state().history.since(copy.version);
-    assert!(update.version() - copy.version > 1024, "too little has moved");
-    assert!(update.base.is_none());
-    copy.update(update);
-    assert!(copy == model.map());
-}
-
 #[test]
 fn data_that_is_all_in_the_first_trios_is_evened_out_too() {
     for spread in [200, 400, 600, 800] {

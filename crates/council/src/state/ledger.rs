@@ -15,13 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::{GroupId, Seated};
 use crate::{history::History, messages::Stamp};
 
-/// Beyond about this many changes, it is cheaper to send a small cluster's whole map.
+/// Beyond about this many changes, it is cheaper to send the whole map.
 const HISTORY_DEPTH: usize = 1024;
-/// A large cluster keeps a change for this many trios. One plan may move a quarter of them, and each move
-/// is two changes. If that overran the history, the leader would send every node the whole map at once.
-const TRIOS_PER_CHANGE_KEPT: usize = 2;
-/// So many changes fit in one packet, however long their labels.
-const HISTORY_DEPTH_MAX: usize = 16 * 1024;
 
 pub struct State {
     pub history: History,
@@ -135,11 +130,7 @@ impl State {
                 self.history = History::new(map, HISTORY_DEPTH);
                 self.last_serial = last_serial;
             }
-            Row::Map(change) => {
-                let depth = self.map().trios.len() / TRIOS_PER_CHANGE_KEPT;
-                self.history.deepen(depth.min(HISTORY_DEPTH_MAX));
-                self.history.apply(change);
-            }
+            Row::Map(change) => self.history.apply(change),
             Row::Disk(node, stamp) => drop(self.disks.insert(node, stamp)),
             Row::Nonce(node, nonce) => drop(self.nonces.insert(node, nonce)),
             Row::RevokedAt(node, version) => drop(self.revoked_at.insert(node, version)),
