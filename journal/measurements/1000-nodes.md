@@ -117,7 +117,7 @@ Profiles of those threads are flat. The largest entries of ours are `TokenTable:
 | mounts that gave `EIO` because the root was out of reach | 0 | 857 | 853 |
 
 The cluster was founded within 11 s. Then the council changed its leader about every 2 s for a minute, and called some 50 live nodes silent. Each seat had about 3,000 descriptors open, and those that we sampled 300 to 690 MB.
-A seat's council thread averaged a fifth of a core, which is a whole one for whichever led. Probably the calls of all nodes swamp each new leader, as at a shard. It settled unaided both times. A restart of a whole cluster of this size was not tried.
+A seat's council thread averaged a fifth of a core, which is a whole one for whichever led. Probably [the calls of all nodes swamp each new leader](../bugs/stalls/the-council-of-1000-nodes.md), as at a shard. It settled unaided both times. A restart of a whole cluster of this size was not tried.
 
 ## Two deaths
 
@@ -133,7 +133,7 @@ The longest task came 37 s or more after the deaths, on a machine that waited ab
 Even at this rate the median is three times that of 500 nodes, and 799 ms of it is tiles: each mount had run only two to seven tasks.
 
 The two were then started again. `baton fsck` read all 7.6 GiB, compared the replicas of 1,000 shards, and found all well in 102 s.
-**But the council's term rose from 37 to 85 in that time,** with no load but `fsck` and a rebuild. `fsck` ran on the machine of one seat, whose log alone we have for those seconds. We do not know the cause.
+**But the council's term rose from 37 to 85 in that time,** with no load but `fsck` and a rebuild. `fsck` ran on the machine of one seat, whose log alone we have for those seconds. [The likely cause](../bugs/stalls/the-council-of-1000-nodes.md) is the moves that followed their return.
 
 ## What is left, in order
 
