@@ -3,7 +3,7 @@
 **Problem.** Fault trials had failed twice in CI, once for [no known reason](../bugs/storage/a-stalling-disks-trial-failed-once.md) and once for [a bug of the checker](../bugs/commands/two-recorders-drew-the-same-versions.md).
 We ran them for 80 minutes with fresh seeds, to find what else could fail one.
 
-**Result.** None of 127 runs broke a promise, so nothing was changed. That is too few to rule out a rare failure: no failure in 87 whole trials puts the rate below 3.4% a trial, at 95% confidence, and CI runs 37.
+**Result.** None of 127 runs broke a promise, so nothing was changed. That is too few to rule out a rare failure: no failure in 87 whole trials puts the rate below 3.4% a trial, at 95% confidence, and CI runs 38.
 
 ## What ran
 
