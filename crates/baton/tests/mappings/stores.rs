@@ -736,9 +736,10 @@ fn a_store_after_another_nodes_unsynced_hole_is_saved_whole() {
     });
 }
 
+/// The storing node may have been shown only the first size. If that were 0, the store would raise `SIGBUS`.
 #[test]
 fn a_store_after_another_nodes_unsynced_truncation_is_saved_whole() {
-    store_half_the_same(|file, _, _| [0, 8].iter().for_each(|len| file.set_len(*len).unwrap()));
+    store_half_the_same(|file, _, _| [1, 8].iter().for_each(|len| file.set_len(*len).unwrap()));
 }
 
 /// Each node writes its own records, and keeps storing into its own word of the header.
