@@ -10,10 +10,10 @@ About twelve ran at once on eight cores, on Linux 7.3, with the machine's load b
 | Growth to forty nodes, and a dead trio | the machine's | 6 | 0 | 0 | 0 |
 | Those that draw seeds, but for fsx and the checker's | the machine's | 95 | 0 | 0 | 0 |
 | All of `calls`, `coherence`, `mappings` and the new tests, and part of the rest | one that stalls | 1,105 | 40 | 2 | 1 |
-| The new tests, and some of the old, after "Name the swamped leader in the changelog" | the machine's | LAST |
+| The new tests, and some of the old, at "Name the swamped leader in the changelog" or later | the machine's | 1,043 | 42 | 1 | 0 |
 
 All but the last row ran at "Describe 0.4.0 in the manual and the changelog". fsx ran outside its test: 20 new seeds of 20,000 operations each passed. Nothing ran on Linux 6.18.
-No expected failure failed in another way, and that includes 12 runs of K4's two in `pins`. Most tests ran only two to six times, so a failure of one run in a hundred could remain in any of them.
+No expected failure failed in another way, and that includes 14 runs of K4's two in `pins`. Most tests ran only two to six times, so a failure of one run in a hundred could remain in any of them.
 
 **The disk that stalls** was ext4 on a loop device, whose image was on a second file system. `fsfreeze` held that one for 0.1 to 0.9 s, every 1 to 5 s. Programs could still write to the page cache meanwhile, and only their syncs waited.
 
