@@ -4,7 +4,47 @@
 
 [The benchmarks](../../docs/benchmarks.md) have the medians, and [comparison.csv](../../docs/results/comparison.csv) every run, in order. The figures that they replace are in [the tables of 0.3.0](the-tables-of-0-3-0.md) and [0.4.0 beside 0.3.1](0-4-0-beside-0-3-1.md).
 
-0.4.0 was the commit "Say each known issue by its symptom, trigger and remedy". 0.3.1 was "Name the mended hang in the changelog", and the baseline "Mount the tree: wire the kernel adapter into the node".
-Each system ran the main job on a fresh cluster, and then `append`, `locks` and `hotdir` (10,000 entries) for 4 s each, `storm` for 3 s and `stat` for 2 s.
+| Machine | 0.4.0 was the commit | Rows |
+|---|---|---|
+| 1 | "Say each known issue by its symptom, trigger and remedy" | The main job, `append`, `locks`, `hotdir`, `storm`, `stat` |
+| 2 | "Rename `baton bench faults DIR` to `failures`" | The others, and the main job with access control lists |
 
-The host's noise favoured us: it took up to 23% of the CPUs in the peers' second round, and at most 9% in a run of 0.4.0.
+Later commits were not timed. 0.3.1 was "Name the mended hang in the changelog", and the baseline "Mount the tree: wire the kernel adapter into the node".
+
+## What we learnt
+
+- **The main job's p99 is 87 ms,** against 4,726 on 0.3.1, 281 on the baseline and 864 on MooseFS. The baseline takes less CPU for it, 152 ms against 173.
+- **Most other gains over 0.3.1 are probably the same one,** that another user is now as quick as the owner: `stat`, `python`, `publish` and flat-out `shot`. `query` and writes under `flock` gained too. Rows that wait for commits hardly moved.
+- **`pipeline` is the worst loss,** at under a quarter of MooseFS's rate, and 10% below 0.3.1's with the ranges apart. It was not profiled.
+- **`locks` is not slower than on 0.3.1,** as the earlier, fewer runs suggested. The ranges overlap.
+- **`faults` still has a task of about 1.5 s in every run,** as 0.3.1 has. One run of `preads` on 0.4.0 had one of 1.9 s, and an eighth of the others' rate. The cause is unknown.
+- **`render` ran at 349 tasks a second once, and at 111 and 118 otherwise.** The slower rate writes about 360 MB/s of copies, near what [the disk allows after its burst](../decisions/speed/stalled-streams.md). MooseFS, which does not wait for the disk, was steady.
+- **Two leads rest on little.** The host took 8 and 18% of the CPUs in two of MooseFS's runs of `hotdir`; its quiet run was within 5% of our median. MooseFS's `passes` had a stall of 1 to 2 s in every run of 2 s, and a median wait only 1.3 times ours.
+
+## The rows
+
+Rows in one group shared a fresh cluster, in this order. Each round began with another group or system. `U` is `--user 65534`, with no container.
+
+| Group | Row in the CSV | Options |
+|---|---|---|
+| 1 | `paced` | `shot --fsync --rate 4 --warmup 10 --seconds 30 U`, with 2,000 cold files |
+| | `append`, `locks`, `hotdir` | 4 s, `U`. `hotdir` began with 10,000 entries, and nobody listed them |
+| | `storm`; `stat` | 3 s; 2 s after 1, `U` |
+| 2 | `owner` | `paced` as root |
+| 3 | `passes`, `pipeline`, `python`, `image`, `tail`, `publish` | `--fsync --warmup 1 --seconds 2 U` |
+| | `stream` | 256 MiB written and synced on each mount, then read on the next |
+| 4 | `preads`, `faults`, `stripes` | as `passes` |
+| | `commit` or `bare`, `query` | `--threads 1 --warmup 0.5 --seconds 1.5 U` |
+| | `flock` | `write --threads 1 --block-kib 8 --scale 0.004 --fsync --flock U` |
+| | `render` | `--fsync --warmup 3 --seconds 5 U` |
+| 5 | `tar`, `cp`, `rsync` | one task of 1,000 files, `U` |
+| | `tiles`; `read` | `--threads 32`; `--threads 1`. Both `--scale 0.125 --seconds 4 U`, set up through another mount |
+| | `flat` | `shot --fsync --warmup 5 --seconds 8 U`, with 12,000 cold files, or 2,000 on 0.3.1 and the peers. Only the local directory read any twice |
+| 6 | `acl` | `paced` for 20 s, after `setfacl -m g:65534:rwx,d:g:65534:rwx,d:g:3001:rx,d:o::-` on the root |
+| 7 | `cacl` | the same for 30 s, with `cache_acls` |
+
+- Rows of one mount used a storage node's. `acl` and `cacl` are compared with the owner's runs on the other machine.
+- Most of each machine's memory was touched beforehand, since [its first touch is slow](../decisions/speed/first-touch-of-memory.md).
+- MooseFS had its default caches, GlusterFS its usual settings for small files, and `ceph-fuse` no page cache, since it reads stale data with one.
+- CephFS ran last in its turn, and on the second machine had one cluster for its rows, with `stream` first.
+- **Not run, for lack of time:** `mapped`, `listing`, `tree`, `cold`, `skewed`, `fresh`, `scene`, `textures`, `pip` and plain `write`, and the empty cells of the table.
