@@ -8,6 +8,7 @@
 |---|---|---|
 | 1 | "Say each known issue by its symptom, trigger and remedy" | The main job, `append`, `locks`, `hotdir`, `storm`, `stat` |
 | 2 | "Rename `baton bench faults DIR` to `failures`" | The others, and the main job with access control lists |
+| 3 | "Time the other workloads of 0.4.0 beside its peers" | Rested `stream` |
 
 Later commits were not timed. 0.3.1 was "Name the mended hang in the changelog", and the baseline "Mount the tree: wire the kernel adapter into the node".
 
@@ -19,6 +20,7 @@ Later commits were not timed. 0.3.1 was "Name the mended hang in the changelog",
 - **`locks` is not slower than on 0.3.1,** as the earlier, fewer runs suggested. The ranges overlap.
 - **`faults` still has a task of about 1.5 s in every run,** as 0.3.1 has. One run of `preads` on 0.4.0 had one of 1.9 s, and an eighth of the others' rate. The cause is unknown.
 - **`render` ran at 349 tasks a second once, and at 111 and 118 otherwise.** The slower rate writes about 360 MB/s of copies, near what [the disk allows after its burst](../decisions/speed/stalled-streams.md). MooseFS, which does not wait for the disk, was steady.
+- **We took `stream`'s writes for a regression,** at 242 MB/s against 0.3.1's 372. That row followed others that write, and a quicker system writes more in them. After 25 idle seconds on a fresh cluster it is 1,067 against 1,021, so it was probably the disk. The manual has both. `render` and flat-out `shot` were not repeated so.
 - **Two leads rest on little.** The host took 8 and 18% of the CPUs in two of MooseFS's runs of `hotdir`; its quiet run was within 5% of our median. MooseFS's `passes` had a stall of 1 to 2 s in every run of 2 s, and a median wait only 1.3 times ours.
 
 ## The rows
@@ -42,8 +44,9 @@ Rows in one group shared a fresh cluster, in this order. Each round began with a
 | | `flat` | `shot --fsync --warmup 5 --seconds 8 U`, with 12,000 cold files, or 2,000 on 0.3.1 and the peers. Only the local directory read any twice |
 | 6 | `acl` | `paced` for 20 s, after `setfacl -m g:65534:rwx,d:g:65534:rwx,d:g:3001:rx,d:o::-` on the root |
 | 7 | `cacl` | the same for 30 s, with `cache_acls` |
+| 8 | `rested-stream` | `stream`, after 25 idle seconds |
 
-- Rows of one mount used a storage node's. `acl` and `cacl` are compared with the owner's runs on the other machine.
+- Rows of one mount used a storage node's. `acl` and `cacl` are compared with the owner's runs on the first machine.
 - Most of each machine's memory was touched beforehand, since [its first touch is slow](../decisions/speed/first-touch-of-memory.md).
 - MooseFS had its default caches, GlusterFS its usual settings for small files, and `ceph-fuse` no page cache, since it reads stale data with one.
 - CephFS ran last in its turn, and on the second machine had one cluster for its rows, with `stream` first.
