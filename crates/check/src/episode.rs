@@ -1,4 +1,4 @@
-//! What was done to the cluster, and when. Only the availability and fencing checks need to know.
+//! What was done to the cluster, and when.
 
 use std::fmt;
 use std::str::FromStr;

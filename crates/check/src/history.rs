@@ -94,6 +94,16 @@ impl History {
         Ok(history)
     }
 
+    /// Whether this read stopped before the file's end while a fault let its node's calls fail.
+    /// Its bytes must be right all the same, but their count says nothing of the file's size.
+    pub fn was_cut_short_by_a_fault(&self, read: &Call) -> bool {
+        let excuses = |episode: &Episode| {
+            episode.overlaps(read.start, read.end) && episode.excuses(read.node)
+        };
+        matches!(read.answer(), Some(Answer::Data(seen)) if seen.cut_short)
+            && self.episodes.iter().any(excuses)
+    }
+
     fn add(&mut self, path: &Path) -> anyhow::Result<()> {
         if !path.is_dir() {
             return self.add_file(path).with_context(|| format!("reading {}", path.display()));

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::{AtFlags, OFlags};
 
-use super::site::{Site, Step, close, read_whole};
+use super::site::{Site, Step, close, read_range, read_whole};
 use super::{Program, mapping, program};
 use crate::clock::{SECOND, Time};
 use crate::content::{Seen, Version, WORD, encode, fresh_version};
@@ -154,11 +154,10 @@ pub fn read(site: &Site, file: File) -> io::Result<Answer> {
 
 fn read_open(opened: &fs::File, file: File) -> io::Result<Answer> {
     let File::Stripe(_) = file else { return read_whole(opened) };
-    let mut bytes = [0; STRIPE as usize];
-    let count = opened.read_at(&mut bytes, offset(file))?;
+    let seen = read_range(opened, offset(file), STRIPE as usize)?;
     // Until its first write, a stripe is a hole or lies beyond the end.
-    let blank = bytes.iter().all(|&byte| byte == 0);
-    Ok(Answer::Data(Seen::decode(&bytes[..if blank { 0 } else { count }])))
+    let blank = seen.versions.is_empty() && !seen.garbage;
+    Ok(Answer::Data(if blank { Seen::default() } else { seen }))
 }
 
 fn stat(site: &Site, file: File) -> io::Result<Answer> {

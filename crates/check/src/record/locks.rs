@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::fs::{FlockOperation, OFlags};
 
-use super::site::{Site, Step, close};
+use super::site::{Site, Step, close, read_range};
 use super::{Program, program};
 use crate::clock::{SECOND, Time};
 use crate::content::{Seen, encode, fresh_version};
@@ -133,9 +133,7 @@ fn offset(range: Range) -> u64 {
 fn read(site: &Site, file: &File, range: Range) -> Step<Seen> {
     let mut seen = Seen::default();
     site.call(Op::ReadRange(range), || {
-        let mut bytes = [0; RANGE];
-        let count = file.read_at(&mut bytes, offset(range))?;
-        seen = Seen::decode(&bytes[..count]);
+        seen = read_range(file, offset(range), RANGE)?;
         Ok(Answer::Data(seen.clone()))
     })?;
     Ok(seen)

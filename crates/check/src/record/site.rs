@@ -24,6 +24,8 @@ const NOTABLE: Time = SECOND / 4;
 const LAVISH_FOR: Duration = Duration::from_secs(180);
 const THRIFT: u8 = 16;
 const READ_SIZE: usize = 256 << 10;
+/// Every page ends at a multiple of this.
+const SMALLEST_PAGE: u64 = 4096;
 
 pub struct Recorder {
     pub args: Args,
@@ -273,4 +275,58 @@ pub fn read_from(file: &File, offset: usize) -> io::Result<Vec<u8>> {
 
 pub fn read_whole(file: &File) -> io::Result<Answer> {
     Ok(Answer::Data(Seen::decode(&read_from(file, 0)?)))
+}
+
+/// What a single `pread` gives.
+///
+/// Linux returns the pages that it has copied when the next one fails, so a short count at a page's
+/// end need not be the file's end. Only a second read can tell. Its bytes are left out, or they
+/// would hide an old size that it had refreshed.
+pub fn read_range(file: &impl FileExt, offset: u64, len: usize) -> io::Result<Seen> {
+    let mut bytes = vec![0; len];
+    let count = file.read_at(&mut bytes, offset)?;
+    let end = offset + count as u64;
+    let cut_short = (1..len).contains(&count)
+        && end.is_multiple_of(SMALLEST_PAGE)
+        && !matches!(file.read_at(&mut [0], end), Ok(0));
+    Ok(Seen { cut_short, ..Seen::decode(&bytes[..count]) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::content::encode;
+
+    const OFFSET: u64 = 2992;
+    const LEN: usize = 1496;
+
+    /// Gives `count` bytes at [`OFFSET`], and then a count or an error.
+    struct TwoReads(usize, Result<usize, i32>);
+
+    impl FileExt for TwoReads {
+        fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+            if offset != OFFSET {
+                assert_eq!(offset, OFFSET + self.0 as u64);
+                return self.1.map_err(io::Error::from_raw_os_error);
+            }
+            bytes[..self.0].copy_from_slice(&encode(7, LEN)[..self.0]);
+            Ok(self.0)
+        }
+
+        fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+            Err(ErrorKind::Unsupported.into())
+        }
+    }
+
+    #[test]
+    fn a_read_is_cut_short_only_at_a_pages_end_that_is_not_the_files() {
+        let read = |count, next| read_range(&TwoReads(count, next), OFFSET, LEN).unwrap();
+        let cut_short = Seen { cut_short: true, ..Seen::whole(7, 1104) };
+        assert_eq!(read(1104, Err(libc::ENOTCONN)), cut_short);
+        assert_eq!(read(1104, Ok(1)), cut_short);
+        assert_eq!(read(1104, Ok(0)), Seen::whole(7, 1104));
+        assert_eq!(read(1096, Err(libc::ENOTCONN)), Seen::whole(7, 1096));
+        assert_eq!(read(LEN, Err(libc::ENOTCONN)), Seen::whole(7, LEN as u64));
+        assert_eq!(read(0, Err(libc::ENOTCONN)), Seen::default());
+    }
 }

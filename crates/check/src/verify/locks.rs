@@ -18,7 +18,7 @@ pub fn check(history: &History) -> Finding {
     });
     for range in ranges.values() {
         let (calls, timed): (Vec<_>, Vec<_>) =
-            range.iter().filter_map(|&call| Some((call, timed(call)?))).unzip();
+            range.iter().filter_map(|&call| Some((call, timed(history, call)?))).unzip();
         finding.search(history, &Register, &calls, &timed);
     }
     finding
@@ -33,12 +33,12 @@ enum Access {
     },
 }
 
-fn timed(call: &Call) -> Option<Timed<Access>> {
+fn timed(history: &History, call: &Call) -> Option<Timed<Access>> {
     let op = match (&call.op, call.answer()) {
         (&Op::WriteRange { old, new, .. }, _) => Access::Swap { old, new },
         (_, Some(Answer::Data(seen))) => {
-            let (whole, blank) =
-                (seen.len == RANGE as u64, seen.versions.is_empty() && !seen.garbage);
+            let whole = seen.len == RANGE as u64 || history.was_cut_short_by_a_fault(call);
+            let blank = seen.versions.is_empty() && !seen.garbage;
             Access::Read(if blank && (whole || seen.len == 0) {
                 Some(0)
             } else {
