@@ -108,6 +108,23 @@ impl Filesystem {
         Err(Errno::NOTSUP)
     }
 
+    /// Call it once a handle for appending has been counted, and before any program has that. The supervisor
+    /// starts its holders [`LEAD`] ahead of a lapse. A file that is opened later gets none in time, and its
+    /// append could only be refused. So the `open` waits as a holder would.
+    pub(in crate::ops) async fn outwait_missed_hold(self: &Rc<Self>, ino: Ino) {
+        if self.gatekeeper.is_none() {
+            return;
+        }
+        let now = self.host().now();
+        let ends = [self.caches.sure_until(), self.caches.watch.borrow().heard_until()];
+        if let Some(end) = ends.into_iter().filter(|end| now < *end && *end <= now + LEAD).max() {
+            self.host().sleep_until(end).await;
+        }
+        if self.caches.end_may_be_old(ino) {
+            Box::pin(self.catch_up_holding_a_lock(ino)).await;
+        }
+    }
+
     /// Call it before answering a call that has the file's lock, and no page's. The next append may get that
     /// lock ahead of the supervisor.
     pub(in crate::ops) async fn catch_up_before_unlocking(self: &Rc<Self>, ino: Ino) {
