@@ -118,3 +118,29 @@ A reviewer who had not written the change (a model) found two faults in it.
 
 - **It blinded the tests.** They appended with `write_all`, and so did the checker. So no test could see a refusal any more, and two expected failures had left the list only for that reason. They now make one call (`write_once`), and those two are back.
 - **One refusal would never have ended.** A call whose flags the daemon cannot see, on a descriptor with `O_APPEND`, is refused if it begins before the end. A runtime would repeat that for ever, so it still gives `ESTALE`. That is by reading, and has no test: it takes `RWF_NOAPPEND` through `io_uring`, on a node that cannot use eBPF.
+
+## A log that is opened too late for a holder
+
+`a_flapping_link_costs_no_error` failed once, on a slow machine (seed 353162767). One append of 147,375 calls gave `EINTR`. Nothing was wrong or lost. The rings of recent requests were not kept, so this is from the histories and logs.
+
+| Time in s | What happened |
+|---|---|
+| about 25.29 | Node 3's window has 100 ms left, so its supervisor starts the holders. The log is open only for reading, and gets none. |
+| 25.307 | A program opens it with `O_APPEND`. The reader's token lets that ask nobody. |
+| about 25.39 | The window ends. That is when cached reads begin to wait. |
+| about 25.47 | Node 2's append is committed, and node 3's is refused. |
+
+**Cause.** The next holders start only as the window ends, which is too late to count. So a file that was opened in the last 100 ms had no protection, however quick the supervisor was.
+We do not know what kept the append from being judged in the 85 ms that were left. It may have been the `open` or the write.
+
+| Option | Result |
+|---|---|
+| **Such an `open` waits as a holder would:** until the window's end, and then for the file's refresh | Chosen (`outwait_missed_hold`). It checks after the handle has been published, so either the supervisor sees the file or the `open` waits. What is refused is unchanged. |
+| Judge a write as it arrives, before it waits for anything | Not built. It does nothing for a write that arrives after the window's end. |
+| The supervisor looks for new files throughout the 100 ms | Not built. It only narrows the gap. |
+
+**Cost.** An `open` with `O_APPEND` in those 100 ms waits for the rest of them, and for the council if no renewal has come. It also waits for an overdue refresh of a file that is already being written here.
+
+**Not covered.** A file that is created in that time, or opened without `O_APPEND` and then appended to by `RWF_APPEND` or `F_SETFL`.
+
+**Test.** `mappings gate::an_append_to_a_log_that_is_opened_just_before_a_lapse_is_not_refused` gave `EINTR` in 4 of 4 runs before, and passed 20 of 20 after. The trial passed once with that seed, which shows little, since the timing is rare.
