@@ -35,8 +35,6 @@ BatonFS loses seven, and is twice the best peer only at `skewed`. No system gave
 - **`mapped` and `textures` hardly separate the clusters.** Four textures fit in memory. By p50 we would lead `textures`, at 89 ms against GlusterFS's 95; the table gives the rate, like most rows that run flat out. Two of our runs had a p99 of 709 ms, as all of 0.3.1's had one near it.
 - **One run of `write` on 0.3.1 gave 160 MiB/s,** and the others 682 and 706. The row follows `scene`, which is mostly idle, so the disk had had some rest.
 
-`scripts/plot-comparison` names its rows, and does not name these. Their table was printed by its `print_tables`, with these rows in `OTHERS`.
-
 ## The rows
 
 Rows in one group shared a fresh cluster, in this order. Each round began with another group or system. `U` is `--user 65534`, with no container.
