@@ -56,3 +56,8 @@ Nothing was run on Linux 6.18.
 | Reused pids | `baton dev` checks a process's start time, and signals through a pidfd. |
 | Loop devices, control groups and temporary names | Each is new, or is made exclusively. |
 | The date | A search of the tests found none that compares today's date with a fixed one. |
+
+## A second reading
+
+A model that had written none of them read these changes, and four more: the checker's [versions](../bugs/commands/two-recorders-drew-the-same-versions.md) and [short reads](../bugs/commands/a-short-read-was-taken-for-an-old-size.md), the truncation to one byte in `mappings::stores`, and the new test in `room`.
+Two accept more than they did: the checker's own test on tmpfs, and the rule for a read that its own node's fault cuts short. Both had rejected behaviour that is documented. The others are as strict.

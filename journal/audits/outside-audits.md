@@ -315,3 +315,15 @@ A model that had not written it read the later change to `recover.rs`. It delete
 
 Leads that nobody followed: twice, a second crash beside a locked directory gave `EIO` in other directories; and a starved NFS gateway on an emulated Linux 6.1 gave `EIO` with "cannot refresh a file".
 Not tried on real nodes: batched renewals beyond 512 mounts, and censuses through relays.
+
+## For 0.4.0, on the released code
+
+The recorder of faults ran once on a quiet machine, with a release build of "Plot the ten rows on small data sets too" (seed 87358697, 4.2 million operations). For lack of time it dealt 10 of its 22 kinds of fault, in three minutes:
+a power cut, a kill, two pauses, two isolated nodes, a cut link, a restart, a reload, an empty disk and an old one. No saved data was lost, `fsck` was clean, and no call waited too long. It failed all the same:
+
+| Breach | Times | What it is |
+|---|---|---|
+| X12 | 376 | Known: the position after racing appends. |
+| K8 | 2 | Known: an old `getcwd` on the paused node. |
+| `msync` gave `EIO` on a healthy node, 10 s after another's power cut | 1 | Its log says that another node may have lost writes to the file. That is [L5's rule](an-audit-of-eight-features.md#two-reports-of-another-nodes-death). We did not trace whether any were lost. |
+| `msync` gave `EIO` on a node that had been restarted | 1 | Its log says that the last mount ended with unsaved writes to two files, and has two such errors. We did not match the files. |
