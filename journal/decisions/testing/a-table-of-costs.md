@@ -35,3 +35,8 @@ Allocations and copies are not counted. The mount's own code is not in the simul
 
 **What it showed at once.** Increments under one lock cost 5.5 recalls each with 8 mounts, and 20 each with 64. The first files that many mounts deliver to a new directory take 59 round trips' time, because the modelled kernel's
 directory is barred only after 50 ms.
+
+## Other seeds, at 0.4.0
+
+The ignored test `other_seeds_give_the_same_table` **fails** on the released code. With other seeds, a minute of idling sent 6 to 7% fewer messages than the table has: 33,144 and 33,256 against 35,632 with 8 mounts, and 47,572 against 50,566 with 64.
+Only the end of its output was kept, so other rows may differ too. The usual test passes. A change that only shifts the simulator's order of events can therefore fail it in that row. We have not traced the spread, and have left the tolerance as it is.
