@@ -51,7 +51,7 @@ impl Level {
     /// This release reads the levels from here...
     pub const OLDEST: Self = Self::UNMARKED;
     /// ...to here. It writes the cluster's.
-    pub const NEWEST: Self = Self(9);
+    pub const NEWEST: Self = Self(10);
 
     /// [`Self::NEWEST`] of the release that is running on this thread.
     pub fn of_release() -> Self {
@@ -211,8 +211,8 @@ mod tests {
 
     #[test]
     fn an_unknown_level_is_named_and_is_not_garbage() {
-        let error = Level::decode::<u8>(&Level(10).encode(&1_u8)).unwrap_err();
-        assert!(matches!(error, DecodeError::OtherFormat(OtherFormat(10))));
-        assert!(error.to_string().contains("in format 10, and this release reads only 5 to 9"));
+        let error = Level::decode::<u8>(&Level(11).encode(&1_u8)).unwrap_err();
+        assert!(matches!(error, DecodeError::OtherFormat(OtherFormat(11))));
+        assert!(error.to_string().contains("in format 11, and this release reads only 5 to 10"));
     }
 }
