@@ -141,6 +141,11 @@ impl Chunks {
         self.0.writer.has_run_out()
     }
 
+    /// Whether some trio has room, and is in touch with the council. It may still be out of this mount's reach.
+    pub fn has_trio_for_others(&self) -> bool {
+        self.0.writer.has_trio_for_others()
+    }
+
     /// Whether chunks are on their way to the stores over a link that is slow, but moving.
     pub fn is_sending_slowly(&self) -> bool {
         self.0.writer.is_sending_slowly()

@@ -36,7 +36,7 @@ const ATTEMPTS_MAX: usize = 3;
 /// A hedge writes three more copies, so few may be wasted.
 const HEDGING: Terms = Terms { floor: Duration::from_millis(25), price: 40, burst: 16 };
 /// An image is asked after when this long has passed without a reply or any movement, and then after
-/// twice as long. It is sent again unless the store has it.
+/// twice as long. It is sent again if the store says that it lacks it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The pause before asking a busy store again, and before looking for a trio again.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -169,6 +169,13 @@ impl Writer {
 
     pub fn is_sending_slowly(&self) -> bool {
         self.last_moving.get().is_some_and(|seen| self.now() - seen < RESEND_AFTER * 2)
+    }
+
+    pub fn has_trio_for_others(&self) -> bool {
+        let is_usable =
+            |node| !self.peers.is_silent(node) && !self.peers.is_full(node, self.now(), false);
+        let health = |node| is_usable(node).then_some(Health::Well);
+        !self.has_run_out() && self.atlas.with(|map| choose(map, None, health, 0)).is_some()
     }
 
     /// Starts an attempt whenever one fails or the latest is late. Those that have not finished
@@ -349,7 +356,9 @@ impl Writer {
                 }
                 Err(CallError::TimedOut) => {
                     timeout = RESEND_AFTER * 2;
-                    is_queued = self.trace(node, request.chunk.id).await.is_queued;
+                    // If the question is stuck behind the image, so would another image be.
+                    is_queued =
+                        self.trace(node, request.chunk.id).await.is_none_or(|it| it.is_queued);
                 }
                 Err(CallError::Unreachable | CallError::Garbled) => {
                     self.peers.suspect(node);
@@ -359,12 +368,12 @@ impl Writer {
         }
     }
 
-    async fn trace(&self, node: NodeId, id: ChunkId) -> PutProgress {
-        let progress = self.rpc.call(node, &TracePut { id }, HOLD).await.unwrap_or_default();
+    async fn trace(&self, node: NodeId, id: ChunkId) -> Option<PutProgress> {
+        let progress = self.rpc.call(node, &TracePut { id }, RESEND_AFTER).await.ok()?;
         if progress.is_working {
             self.peers.found_backlogged(node);
         }
-        progress
+        Some(progress)
     }
 
     /// Nobody else knows this attempt's name, so its copies may go at once. The stores' sweep

@@ -6,12 +6,12 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_wire::{Ino, timing::SEIZE_AFTER};
+use baton_wire::Ino;
 
-use crate::{Client, Hold, Result, files::File};
+use crate::{Client, Hold, Result, files::File, stuck::HOLD_MAX};
 
-/// Longer than a silent mount holds up a refresh, and well before the token is seized.
-const STUCK_AFTER: Duration = Duration::from_secs(SEIZE_AFTER.as_secs() / 2);
+/// Longer than a silent mount holds up a refresh, and well before the hold is broken.
+const STUCK_AFTER: Duration = Duration::from_secs(HOLD_MAX.as_secs() / 2);
 
 impl File {
     pub(crate) fn is_kept_for_pages(&self) -> bool {

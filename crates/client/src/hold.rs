@@ -10,7 +10,7 @@ use baton_wire::{
 
 use crate::{Client, Result, files::File, request::unexpected};
 
-/// While it lives the write token does not go back, though it may be seized. So its owner must not
+/// While it lives the write token does not go back, unless it is [stuck](crate::stuck). So its owner must not
 /// wait for another node's mount.
 pub struct Hold {
     client: Client,

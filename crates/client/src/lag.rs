@@ -15,6 +15,8 @@ const SPAN: Duration = Duration::from_millis(1200);
 const SAMPLES_MIN: usize = 3;
 /// A thread that gets one part in this many of a CPU is busy, and not starved.
 const BUSY_SHARE: u32 = 20;
+/// A thread that is usually this late misses other roles' timeouts, whether or not it has been set aside.
+const STARVED_FROM: Duration = Duration::from_millis(100);
 
 impl Client {
     pub(crate) async fn measure_lag(self) {
@@ -34,6 +36,11 @@ impl Client {
             let is_busy = samples.iter().filter(|(_, it)| it.is_busy).count() > samples.len() / 2;
             self.0.lag.set(Lag { usual, is_busy });
         }
+    }
+
+    /// Whether this mount is so short of CPU that a delay is likely to be its own.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.0.lag.get().usual >= STARVED_FROM || self.0.map.get().is_slow(self.0.host.node())
     }
 
     pub(crate) fn lag(&self) -> Lag {

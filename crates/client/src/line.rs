@@ -1,7 +1,7 @@
 //! Telling a long queue from a stuck one.
 //!
 //! A file's upload or commit may wait behind thousands of others. If that counted as a lack of
-//! progress, slow disks would make `close` fail and leaders seize write tokens.
+//! progress, slow disks would make `close` fail and mounts give up write tokens.
 
 use std::{cell::Cell, time::Duration};
 

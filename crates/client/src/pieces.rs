@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::{Client, Handle, Hold, Result, buffer::Buffer, files::File, room::Source};
 
-/// A call that sends no piece for this long loses the token. A leader would soon seize it anyway.
+/// A call that sends no piece for this long loses the token. Its hold would soon be broken anyway.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]

@@ -25,9 +25,10 @@ pub const PATIENCE: Duration = Duration::from_secs(15);
 /// caller can tell a wait from a death.
 pub const HOLD: Duration = Duration::from_millis(300);
 
-/// How long a write token's holder may go without progress on a recall before it loses the token.
-/// It exceeds [`LEASE`], so that a silent holder is fenced instead.
-pub const SEIZE_AFTER: Duration = Duration::from_secs(12);
+/// How long a write token's holder may keep its session, and yet answer no recall by any route, before it loses the token.
+pub const SEIZE_AFTER: Duration = Duration::from_secs(20);
+// A holder that has stopped is fenced instead, even if the council has an election meanwhile.
+const _: () = assert!(SEIZE_AFTER.as_secs() >= 2 * LEASE.as_secs());
 
 /// An unlinked file goes once this long has passed without a keep-alive.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(600);

@@ -148,7 +148,7 @@ fn a_truncation_saves_dirty_pages_while_another_node_wants_the_file() {
         assert_eq!(mapping.load(node * 8), size);
     };
     repeat(&[&|size| change(0, size), &|size| change(1, size)]);
-    assert!((0..5).all(|node| !cluster.log(node).contains("seizing a write token")));
+    assert!((0..5).all(|node| !cluster.log(node).contains("a write token")));
 }
 
 /// Makes each call again and again for some seconds, in a thread of its own, with varying sizes.

@@ -44,7 +44,7 @@ pub(crate) enum Sleepers {
     Ignored,
     /// Those behind a read that begins beyond this, the kernel's size. A reader takes its pages upwards,
     /// so only they can have a tail. That takes a read which began before a truncation. If it is waiting for a
-    /// node that waits for this rise, it ends in an error or a seizure.
+    /// node that waits for this rise, it ends in an error or a broken hold.
     Beyond(u64),
     /// None: any of them fails the census.
     Refused,

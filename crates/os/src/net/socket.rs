@@ -55,6 +55,38 @@ fn use_bbr(socket: impl AsFd) -> rustix::io::Result<()> {
     sockopt::set_tcp_congestion(socket, "bbr")
 }
 
+/// What has become of the bytes that have been written to a socket.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sent {
+    pub acknowledged: u64,
+    /// Unsent or unacknowledged.
+    pub queued: u64,
+}
+
+impl Sent {
+    pub(super) fn on(socket: impl AsFd) -> io::Result<Self> {
+        // `struct tcp_info` as far as `tcpi_bytes_acked`, which the C libraries' copies lack.
+        let mut info = [0_u64; 16];
+        let (fd, mut len) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+        let mut queued: libc::c_int = 0;
+        // SAFETY: the kernel writes at most `len` bytes to the first, and one `int` to the second.
+        let has_failed = unsafe {
+            libc::getsockopt(
+                fd,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                info.as_mut_ptr().cast(),
+                &mut len,
+            ) < 0
+                || libc::ioctl(fd, libc::TIOCOUTQ, &mut queued) < 0
+        };
+        match has_failed {
+            true => Err(io::Error::last_os_error()),
+            false => Ok(Self { acknowledged: info[15], queued: queued as u64 }),
+        }
+    }
+}
+
 /// Runs one step of opening a connection, for a bounded time.
 pub(super) async fn within<T>(
     limit: Duration,

@@ -187,12 +187,20 @@ fn stat_rename_and_unlink_never_wait_for_a_writer_but_a_read_does() {
 }
 
 #[test]
-fn a_holder_that_renews_but_makes_no_progress_loses_that_token_alone() {
+fn a_holder_that_renews_but_is_cut_off_from_the_shard_loses_that_token_alone() {
     script(async |farm| {
         let (stuck, other) = (farm.mount().await, farm.mount().await);
         let (lost, kept) = (stuck.open_new(ROOT, "a").await, stuck.open_new(ROOT, "b").await);
+        let node = stuck.session.node;
+        farm.set_filter(move |it| {
+            match it.to.node == node && it.request::<baton_wire::token::RecallWrite>().is_some() {
+                true => baton_world::Verdict::Drop,
+                false => baton_world::Verdict::Pass,
+            }
+        });
         let (outcome, took) = farm.timed(other.append(lost.ino, "x")).await;
         assert!(outcome.is_ok() && (SEIZE_AFTER..SEIZE_AFTER + ms(1000)).contains(&took));
+        farm.clear_filter();
         assert_eq!(stuck.submit(ROOT, buffered_write(lost, "old", false)).await, Err(Errno::IO));
         stuck.submit(ROOT, buffered_write(kept, "new", true)).await.unwrap();
     });

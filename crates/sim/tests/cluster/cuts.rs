@@ -55,7 +55,7 @@ fn a_close_succeeds_if_all_was_saved_before_the_token_was_seized() {
     play(async |s| {
         let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
         s.a.write(ino, handle, 0, big(1)).await.unwrap();
-        s.intercept(Verdict::Drop, |packet| answer_to_a(packet).is_some());
+        s.intercept(Verdict::Drop, |packet| packet.to.node == A && packet.from.role == Role::Shard);
         s.world.sleep(SECOND).await;
         assert_eq!(s.b.get(ino).await.unwrap(), big(1));
         s.world.sleep(10 * SECOND).await;
