@@ -20,3 +20,4 @@ In the simulator, 100 shared locks and unlocks went from 200 commits to 18. On a
 HDF5 holds an `flock` while it writes a whole file, and each write was a commit. The promise is for byte-range locks, which still write through.
 Buffering every write under an `flock` would make a counter's increment dearer, since getting the token is a commit too, and would lose it with its node.
 So the first 16 after each grant go through. 100 writes take 21 commits with the lock and the unlock, where they took 102.
+That narrowed a promise, and was [taken back](../../bugs/fencing-and-locks/tokens-4-writes-under-flock-were-buffered-again.md).

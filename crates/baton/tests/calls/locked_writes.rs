@@ -25,7 +25,7 @@ fn a_write_under_flock_is_saved_when_it_returns() {
 }
 
 #[test]
-fn a_long_run_of_writes_is_buffered_only_under_flock_and_its_unlock_saves_them() {
+fn a_long_run_of_writes_under_either_lock_outlives_its_node_with_no_unlock() {
     let cluster = Cluster::up();
     let daemon = Pid::from_raw(cluster.pid(0) as i32).unwrap();
     let [ranged, flocked] =
@@ -33,13 +33,11 @@ fn a_long_run_of_writes_is_buffered_only_under_flock_and_its_unlock_saves_them()
     let fill = |file: &fs::File| (0..200).for_each(|at| file.write_all_at(b"1", at).unwrap());
     fcntl_lock(&ranged, FlockOperation::LockExclusive).unwrap();
     flock(&flocked, FlockOperation::LockExclusive).unwrap();
-    assert!(rise_of(&cluster, SHARD_REQUESTS, || fill(&flocked)) < 150);
     fill(&ranged);
-    flocked.write_all_at(b"1", 200).unwrap();
-    flock(&flocked, FlockOperation::Unlock).unwrap();
+    fill(&flocked);
     kill_process(daemon, Signal::KILL).unwrap();
     assert_eq!(fs::read(cluster.mount(2).join("ranged")).unwrap(), [b'1'; 200]);
-    assert_eq!(fs::read(cluster.mount(2).join("flocked")).unwrap(), [b'1'; 201]);
+    assert_eq!(fs::read(cluster.mount(2).join("flocked")).unwrap(), [b'1'; 200]);
 }
 
 #[test]
