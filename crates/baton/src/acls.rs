@@ -2,7 +2,7 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use baton_wire::{
     acl::{self, DeclareAcls, Stage, SurveyAcls},
     admin::{GetStatus, NodeStatus, Status},
@@ -22,19 +22,18 @@ pub const COST: &str = "Users who do not own a directory or file now pay request
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
 While the tree has no access control list, kernels cache that, and every user is as quick as a file's
-owner. So the first list needs the word of every mount, and fails with EAGAIN if one is absent.
+owner. So the first list waits for the word of every mount, or for the end of a silent one's session.
 `baton status` says which state the tree is in.
 
 Examples:
-  baton acls allow --without-absent     after a first `setfacl` has failed
-  baton acls survey                     after the last list has been removed")]
+  baton acls allow      before a job that sets lists and must not wait
+  baton acls survey     after the last list has been removed")]
 pub enum Verb {
     /// Declare that the tree has access control lists, so that setting one never waits for a mount
     Allow {
         #[command(flatten)]
         target: Target,
-        /// Go ahead though some mounts are absent. If one is frozen and not off, `fgetxattr` there
-        /// can miss a new list until its node runs again. Permissions stay exact
+        /// Has no effect: absent mounts never hold the declaration up
         #[arg(long)]
         without_absent: bool,
     },
@@ -47,9 +46,7 @@ pub enum Verb {
 
 pub fn run(verb: &Verb) -> Result<ExitCode> {
     let status = match verb {
-        Verb::Allow { target, without_absent } => {
-            target.run(async |admin| allow(&admin, *without_absent).await)?
-        }
+        Verb::Allow { target, .. } => target.run(async |admin| allow(&admin).await)?,
         Verb::Survey { target } => target.run(async |admin| survey(&admin).await)?,
     };
     println!("Access control lists: {}", describe(&status));
@@ -65,19 +62,16 @@ async fn current_status(admin: &Admin) -> Result<Status> {
     Ok(status)
 }
 
-async fn allow(admin: &Admin, without_absent: bool) -> Result<Status> {
+async fn allow(admin: &Admin) -> Result<Status> {
     let mut status = current_status(admin).await?;
     loop {
-        let absent = marked(&status).filter(|it| without_absent && it.session.is_none());
-        let order = DeclareAcls {
-            without: absent.map(|it| it.node).collect(),
-            without_forgotten: without_absent,
-        };
+        let absent = marked(&status).filter(|it| it.session.is_none());
+        let order =
+            DeclareAcls { without: absent.map(|it| it.node).collect(), without_forgotten: true };
         let answer = admin.ask_for_work(&order, PATIENCE).await;
         status = admin.ask(&GetStatus).await?;
         match (answer, advice(&status)) {
             (Ok(true), _) => return Ok(status),
-            (Ok(false), Some(advice)) if !without_absent => bail!(advice),
             // A lease has ended meanwhile, or a mount has come back.
             (Ok(false), _) => {}
             (Err(error), advice) => return Err(advice.map_or(error, anyhow::Error::msg)),
@@ -115,25 +109,13 @@ pub fn describe(status: &Status) -> String {
 
 /// Who keeps a list from being set, once somebody has asked for one.
 pub fn advice(status: &Status) -> Option<String> {
-    let acls = status.acls.acls;
-    let (absent, mounted): (Vec<_>, Vec<_>) = marked(status).partition(|it| it.session.is_none());
-    if absent.is_empty() && !acls.has_forgotten_mark {
-        let is_waiting = matches!(acls.stage, Stage::Wanted | Stage::Declared);
-        return (is_waiting && !mounted.is_empty()).then(|| {
-            format!(
-                "Access control lists are waiting for {} to drop what was cached. If that lasts, \
-                 restart the node.",
-                name(&mounted)
-            )
-        });
-    }
-    let forgotten = acls.has_forgotten_mark.then(|| "transient mounts that vanished".to_owned());
-    let names = (!absent.is_empty()).then(|| name(&absent)).into_iter().chain(forgotten);
-    (acls.has_refused || acls.stage == Stage::Declared).then(|| {
+    let mounted = Vec::from_iter(marked(status).filter(|it| it.session.is_some()));
+    let is_waiting = matches!(status.acls.acls.stage, Stage::Wanted | Stage::Declared);
+    (is_waiting && !mounted.is_empty()).then(|| {
         format!(
-            "Setting an access control list fails, since absent mounts may have cached that there \
-             is none: {}. Start them, or if they are off, run `baton acls allow --without-absent`.",
-            Vec::from_iter(names).join(", and ")
+            "Access control lists are waiting for {} to drop what was cached. If that lasts, \
+             restart the node.",
+            name(&mounted)
         )
     })
 }

@@ -41,7 +41,11 @@ impl Client {
             return Ok(true);
         }
         let xattrs = Box::pin(self.xattrs(ino)).await?;
-        if premise::access_list(&xattrs).is_some() || self.epoch_without_acls() != Some(epoch) {
+        // The supervisor drops these answers as contact ends, and our mark may end after that.
+        if premise::access_list(&xattrs).is_some()
+            || self.epoch_without_acls() != Some(epoch)
+            || self.contact().is_none()
+        {
             return Ok(false);
         }
         let mut unlisted = self.0.unlisted.borrow_mut();

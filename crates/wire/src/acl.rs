@@ -3,7 +3,7 @@
 //! A kernel keeps a cached ACL, or its absence, with no lifetime, and `fgetxattr` shows it unchecked (K11). So
 //! a mount lets its kernel cache only "no ACL", and only in [`Stage::Absent`]. The map marks each mount that may
 //! have done so. No inode gains an ACL while any mark stands, which each shard enforces from its own log.
-//! A mark ends by its mount's word or an operator's, and never by a timer.
+//! A mark ends by its mount's word, or once its session has expired. The mount's supervisor has dropped the answers by then.
 //!
 //! An inode that is born with an ACL, by inheritance or from a snapshot, makes no cached answer wrong.
 
@@ -33,7 +33,7 @@ pub struct Acls {
     pub epoch: u64,
     /// A transient mount has been forgotten with its mark.
     pub has_forgotten_mark: bool,
-    /// A call has failed in this stage, since a marked mount was absent.
+    /// A wait for the marks has been broken off in this stage, since a marked mount was absent.
     pub has_refused: bool,
 }
 
@@ -91,7 +91,7 @@ impl ClusterMap {
     }
 }
 
-/// A shard has been asked for an ACL. The reply comes once ACLs are allowed, or a marked mount is absent.
+/// A shard has been asked for an ACL. The reply comes once ACLs are allowed. A council of 0.4.0 refuses if a marked mount is absent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WantAcls;
 call!(180, Council, WantAcls => Led<Verdict>);

@@ -16,6 +16,21 @@ A directory with an access list could not be given a default one either (lessee-
 
 A design that returns must never refuse a list in a tree that has some.
 
+## The tree's first list
+
+0.4.0 still refused the very first list while a mount was absent. A tester (a model) showed that `mv` from another file system then exits with 0, and the denied user reads the file.
+
+**Fix.** A mark now ends once its session's expiry has settled (`end_absent_marks`). By then the mount's supervisor or sentry has dropped every cached answer, since dropping attributes drops lists too.
+A mount that is out of touch lets its kernel cache no new one. The council logs the commands of `baton acls allow` and then of `survey`, so no format changes, and the tree is quick again once it has no list.
+
+**Wrong guess.** We thought that the supervisor needed a new duty, and the daemon a task that drops the answers in an outage. The supervisor already does it for both.
+
+**Cost.** Beside a mount that has just gone silent, the first list waits about 10 s.
+
+**Tests.** In the `coherence` suite, `acls::mv_brings_the_first_list_in_while_a_node_is_dead`, `a_node_that_is_cut_off_does_not_deny_the_first_list` and `nor_does_one_whose_daemon_is_stopped`.
+In the simulator, `acls::it_waits_for_a_silent_mounts_session_to_end_and_is_then_set`. They replace the tests that pinned `EAGAIN`.
+
 ## What is left
 
-The tree's very first list is still refused while a mount is absent. Nothing in the tree has a list to lose then, but by reading, `mv` of a file with one from another file system drops it with a warning. `baton acls allow` beforehand prevents that.
+While all three of a node's processes are frozen and its programs are not, `fgetxattr` there can miss the tree's first list, as in [K11](../caches/k11-old-access-control-list.md). Permissions stay exact.
+Caching nothing is the only cure, and makes the main job 30 times slower. `acls::fgetxattr_shows_the_first_list_on_a_node_whose_processes_are_all_frozen` shows it.

@@ -32,6 +32,7 @@ The first two were measured as prototypes on 0.3.1, with five nodes on tmpfs.
 - **A recovery** may have lost marks and bars. It marks every workstation, unless lists were declared, which is stored on every disk. Then the shards search again.
 - **Below level 9** nothing is cached. The search starts when the upgrade is finished.
 
+A mark now also [ends with its session](../../bugs/security/lessee-1-a-refused-list-leaves-the-file-open.md#the-trees-first-list), and the first list no longer fails.
 An operator's removal of a node ends its mark: the promises no longer cover that machine.
 
 **Wrong guess.** We first took the search for part of the proof, and planned to order it against transactions and clones that move a list past its cursor. Stating the invariant made that unnecessary.

@@ -1,6 +1,6 @@
 //! The tree's first access control list, beside kernels that have cached that there is none.
 
-use std::{fs::File, time::Duration};
+use std::{fs::File, path::PathBuf, thread, time::Duration};
 
 use rustix::{
     fs::{AtFlags, fgetxattr, statat},
@@ -9,7 +9,7 @@ use rustix::{
 
 use crate::{
     attributes::{LIST, beside_frozen_node, plate, try_to_shut_nobody_out, until_cached},
-    common::{Cluster, is_linux_before, within},
+    common::{Cluster, within},
     ids::handle,
     names::as_nobody,
 };
@@ -55,25 +55,67 @@ fn fgetxattr_shows_the_first_list_at_once_also_after_a_reload() {
 }
 
 #[test]
-fn the_first_list_fails_beside_a_frozen_node_which_status_names_with_a_remedy_that_works() {
+fn mv_brings_the_first_list_in_while_a_node_is_dead() {
+    Cluster::up().sh(
+        "echo secret >plate; setfacl -m u:nobody:--- plate; getfacl -c plate >expected
+        baton dev kill . 4
+        mv plate mnt/0/plate
+        getfacl -c mnt/1/plate | diff expected -",
+    );
+}
+
+/// The first mount's directory, whose kernel has cached that it has no list, and its path on the second.
+/// A file would be flushed by each child of ours, which would wait for a stopped node.
+fn directory_with_no_list(cluster: &Cluster) -> (File, PathBuf) {
+    let [here, there] = plate(cluster).map(|path| path.parent().unwrap().to_owned());
+    let dir = File::open(here).unwrap();
+    assert!(!has_list(&dir));
+    (dir, there)
+}
+
+#[test]
+fn a_node_that_is_cut_off_does_not_deny_the_first_list() {
     let cluster = Cluster::up();
-    // A file would be flushed by each child of ours, which would wait for the frozen node.
-    let [here, there] = plate(&cluster).map(|path| path.parent().unwrap().to_owned());
-    let file = File::open(here).unwrap();
-    assert!(!has_list(&file));
-    let change = || {
-        let refusal = if is_linux_before([6, 2]) { Errno::IO } else { Errno::AGAIN };
-        assert_eq!(try_to_shut_nobody_out(&there), Err(refusal));
-        let status = cluster.sh("baton status || true; ! baton acls allow 2>&1");
-        assert_eq!(status.matches("is none: node 0 at ").count(), 2, "{status}");
-        assert!(status.contains("`baton acls allow --without-absent`"), "{status}");
-        assert!(!has_list(&File::open(&there).unwrap()));
-        cluster.sh("baton acls allow --without-absent");
-        try_to_shut_nobody_out(&there).unwrap();
-    };
+    let (dir, there) = directory_with_no_list(&cluster);
+    cluster.dev("isolate", &["0"]);
+    try_to_shut_nobody_out(&there).unwrap();
+    assert_ne!(fgetxattr(&dir, LIST, &mut [0; 64]), Err(Errno::NODATA));
+    cluster.dev("heal", &[]);
+    within(SOON, || fgetxattr(&dir, LIST, &mut [0; 64]).ok());
+}
+
+#[test]
+fn nor_does_one_whose_daemon_is_stopped() {
+    let cluster = Cluster::up();
+    let (dir, there) = directory_with_no_list(&cluster);
+    cluster.dev("pause", &["0"]);
+    try_to_shut_nobody_out(&there).unwrap();
+    thread::scope(|scope| {
+        let seen = scope.spawn(|| fgetxattr(&dir, LIST, &mut [0; 64]));
+        thread::sleep(Duration::from_millis(300));
+        cluster.dev("resume", &["0"]);
+        assert_ne!(seen.join().unwrap(), Err(Errno::NODATA));
+    });
+    within(SOON, || fgetxattr(&dir, LIST, &mut [0; 64]).ok());
+}
+
+#[test]
+fn the_first_list_binds_a_node_whose_processes_are_all_frozen() {
+    let cluster = Cluster::up();
+    let (dir, there) = directory_with_no_list(&cluster);
+    let change = || try_to_shut_nobody_out(&there).unwrap();
     let permitted = || as_nobody(|| File::open(cluster.mount(0).join("0/plate")).is_ok());
     assert!(!beside_frozen_node(&cluster, change, permitted));
-    within(SOON, || has_list(&file).then_some(()));
+    within(SOON, || has_list(&dir).then_some(()));
+}
+
+#[test]
+fn fgetxattr_shows_the_first_list_on_a_node_whose_processes_are_all_frozen() {
+    let cluster = Cluster::up();
+    let (dir, there) = directory_with_no_list(&cluster);
+    let change = || try_to_shut_nobody_out(&there).unwrap();
+    let seen = beside_frozen_node(&cluster, change, || fgetxattr(&dir, LIST, &mut [0; 64]));
+    assert_ne!(seen, Err(Errno::NODATA));
 }
 
 #[test]

@@ -17,14 +17,39 @@ pub struct Survey(RefCell<(u64, BTreeSet<ShardId>)>);
 impl Leader {
     pub async fn want_acls(self: Rc<Self>, _: NodeId, _: WantAcls) -> Answer<Verdict> {
         self.confirm().await?;
-        let is_news = |state: &State| match state.map().has_absent_mark() {
-            true => !state.map().acls.has_refused,
-            false => matches!(state.map().acls.stage, Stage::Barring | Stage::Absent),
-        };
-        if is_news(&self.council.state()) {
-            self.commit_on_acls(AclCommand::Want).await?;
+        let mut has_declared = false;
+        loop {
+            let stage = self.council.state().map().acls.stage;
+            // A refusal would have `mv` drop the list and go on.
+            if self.council.state().map().has_absent_mark() {
+                has_declared |= stage != Stage::Declared;
+                self.end_absent_marks().await?;
+            } else if matches!(stage, Stage::Barring | Stage::Absent) {
+                self.commit_on_acls(AclCommand::Want).await?;
+            }
+            let verdict = self.await_marks().await;
+            if verdict.is_allowed {
+                // Only an operator's declaration is to outlast the tree's lists.
+                if has_declared {
+                    self.commit_on_acls(AclCommand::Survey).await?;
+                }
+                return Ok(verdict);
+            }
         }
-        Ok(self.await_marks().await)
+    }
+
+    /// Once an expiry has settled, the session's last window is over, and its supervisor has dropped the answers.
+    async fn end_absent_marks(&self) -> Answer<()> {
+        let absent = |state: &State| {
+            Vec::from_iter(state.map().marked().filter(|node| !state.map().is_mounted(*node)))
+        };
+        let have_settled = |state: &State| {
+            let map = state.map();
+            absent(state).iter().all(|node| map.sessions[node].expiry <= map.expiry_settled)
+        };
+        self.council.until(have_settled).await;
+        let without = absent(&self.council.state());
+        self.commit_on_acls(AclCommand::Declare { without, without_forgotten: true }).await
     }
 
     pub async fn dropped_acls(self: Rc<Self>, node: NodeId, said: DroppedAcls) -> Answer<()> {

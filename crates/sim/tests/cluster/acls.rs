@@ -2,14 +2,14 @@
 
 use baton_sim::{Cluster, Mount, name};
 use baton_wire::{
-    Call, Errno, Ino, Level,
+    Call, Errno, Ino, Level, Role,
     acl::{DEFAULT_LIST, DeclareAcls, DroppedAcls, Stage::*, SurveyAcls},
     admin::FinishUpgrade,
     fs::{Kind, XattrMode},
     premise::ACCESS_LIST,
     shard::Ask,
     snapshot::DropSnapshot,
-    timing::LEASE,
+    timing::{LEASE, WINDOW},
     transient::FORGET_AFTER,
 };
 use baton_world::Verdict;
@@ -75,28 +75,37 @@ fn the_first_list_waits_for_the_word_of_every_mount_and_of_none_that_joins_meanw
 }
 
 #[test]
-fn it_fails_while_a_mount_is_absent_however_long_and_the_others_go_on_caching() {
+fn it_waits_for_a_silent_mounts_session_to_end_and_is_then_set() {
+    for kind in [ACCESS_LIST, DEFAULT_LIST] {
+        play(async |stage| {
+            stage.world.pause(A);
+            let first = set(&stage.b, ROOT, kind, EXTENDED);
+            assert_eq!(stage.within(2 * LEASE, first).await, Ok(()));
+            assert!(!stage.map().await.is_mounted(A));
+            assert!(!may_cache(&stage.b) && !may_cache(&stage.c));
+            let far = stage.far_directory().await;
+            assert_eq!(stage.within(SECOND, give_list(&stage.b, far)).await, Ok(()));
+            stage.world.resume(A);
+            assert_eq!(stage.a.client().lacks_acl_for_good(far).await, Ok(false));
+            stage.world.sleep(5 * SECOND).await;
+            assert_eq!(stage_of(stage).await, Present);
+        });
+    }
+}
+
+#[test]
+fn a_mount_that_is_out_of_touch_lets_its_kernel_cache_nothing_more() {
     play(async |stage| {
-        stage.world.pause(A);
-        for wait in [SECOND, 30 * MINUTE] {
-            assert_eq!(give_list(&stage.b, ROOT).await, Err(Errno::AGAIN));
-            assert_eq!(set(&stage.b, ROOT, DEFAULT_LIST, EXTENDED).await, Err(Errno::AGAIN));
-            stage.world.sleep(wait).await;
-            assert!(may_cache(&stage.b) && stage.map().await.acls.has_refused);
-        }
-        assert_eq!(stage.c.xattrs(ROOT).await, Ok(Vec::new()));
-        assert!(!stage.ask(DeclareAcls::default()).await);
-        stage.world.resume(A);
-        stage.world.sleep(2 * SECOND).await;
-        assert_eq!(stage.within(SECOND, give_list(&stage.b, ROOT)).await, Ok(()));
-        stage.world.pause(A);
-        let far = stage.far_directory().await;
-        assert_eq!(give_list(&stage.b, far).await, Ok(()));
+        let file = stage.quiet_file("f", text("")).await;
+        stage.intercept(Verdict::Drop, |it| it.from.node == A && it.to.role == Role::Council);
+        stage.world.sleep(WINDOW + SECOND).await;
+        assert!(may_cache(&stage.a));
+        assert_eq!(stage.a.client().lacks_acl_for_good(file).await, Ok(false));
     });
 }
 
 #[test]
-fn a_mount_that_has_left_holds_nothing_up_but_a_forgotten_one_needs_an_operators_word() {
+fn a_mount_that_has_left_or_vanished_holds_nothing_up_and_only_an_operators_declaration_lasts() {
     play_once(0, async |stage| {
         let vanisher = stage.admit().await;
         stage.mount(vanisher).stat(ROOT).await.unwrap();
@@ -104,8 +113,11 @@ fn a_mount_that_has_left_holds_nothing_up_but_a_forgotten_one_needs_an_operators
         stage.a.stop().await;
         stage.world.sleep(FORGET_AFTER + 2 * LEASE).await;
         assert!(stage.map().await.has_forgotten(vanisher));
-        assert_eq!(give_list(&stage.b, ROOT).await, Err(Errno::AGAIN));
-        assert!(stage.ask(DeclareAcls { without: Vec::new(), without_forgotten: true }).await);
+        assert_eq!(stage.within(2 * SECOND, give_list(&stage.b, ROOT)).await, Ok(()));
+        set(&stage.b, ROOT, ACCESS_LIST, MINIMAL).await.unwrap();
+        stage.world.sleep(11 * MINUTE).await;
+        assert_eq!(stage_of(stage).await, Absent);
+        assert!(stage.ask(DeclareAcls::default()).await);
         stage.world.sleep(30 * MINUTE).await;
         assert_eq!(stage_of(stage).await, Declared);
         assert_eq!(give_list(&stage.b, ROOT).await, Ok(()));
