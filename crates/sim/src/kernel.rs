@@ -12,6 +12,7 @@ use std::{
 };
 
 use baton_host::{Gate, Host, Permit, Time, race};
+use baton_wire::token::Use;
 use baton_wire::{
     Ino, ShardId,
     fs::{Attr, Name},
@@ -48,6 +49,8 @@ struct State {
     pushes_take: Duration,
     /// As by `O_PATH`.
     held: Vec<Ino>,
+    /// The files that programs run, or have open for writing.
+    uses: Vec<(Ino, Use)>,
     /// The sizes by which it places appends, for the files whose positions are being followed.
     ends: BTreeMap<Ino, u64>,
     refreshes: u64,
@@ -70,6 +73,12 @@ impl KernelCache {
 
     pub fn hold(&self, ino: Ino) {
         self.state.borrow_mut().held.push(ino);
+    }
+
+    pub fn set_use(&self, ino: Ino, what: Use, is_in_use: bool) {
+        let uses = &mut self.state.borrow_mut().uses;
+        uses.retain(|it| *it != (ino, what));
+        uses.extend(is_in_use.then_some((ino, what)));
     }
 
     /// A real daemon's client takes over before it can reach the kernel's inodes.
@@ -217,6 +226,10 @@ impl baton_client::Kernel for KernelCache {
     fn let_go(&self, mut inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
         inos.retain(|ino| self.state.borrow().held.contains(ino));
         Box::pin(std::future::ready(inos))
+    }
+
+    fn is_in_use(&self, ino: Ino, what: Use) -> LocalBoxFuture<'static, bool> {
+        Box::pin(std::future::ready(self.state.borrow().uses.contains(&(ino, what))))
     }
 
     fn raise_size(&self, attr: Attr) -> LocalBoxFuture<'static, bool> {

@@ -14,6 +14,7 @@ use std::{
 
 use baton_client::{Access, Client, Handle};
 use baton_host::{Gate, Host};
+use baton_wire::token::Use;
 use baton_wire::{
     Errno, Ino, NodeId, Role,
     fs::{Attr, Caller, Entry, Kind, Lock, Name, NewInode, RenameMode, SetAttr, XattrMode},
@@ -165,6 +166,22 @@ impl Mount {
     /// The kernel keeps the inode from now on, with no handle.
     pub fn hold_by_path(&self, ino: Ino) {
         self.kernel.hold(ino);
+    }
+
+    /// Opens a file to run it, or an executable one to write it, with the check for `ETXTBSY`.
+    pub async fn open_for(&self, ino: Ino, what: Use) -> Outcome<Handle> {
+        let handle = self.open(ino, what == Use::Write).await?;
+        self.kernel.set_use(ino, what, true);
+        if let Err(errno) = self.client().check_use(ino, what).await {
+            self.close_for(ino, what, handle).await?;
+            return Err(errno);
+        }
+        Ok(handle)
+    }
+
+    pub async fn close_for(&self, ino: Ino, what: Use, handle: Handle) -> Outcome<()> {
+        self.kernel.set_use(ino, what, false);
+        self.close(handle).await
     }
 
     /// From now on the kernel gives back no name or attribute before its lifetime has run out.

@@ -1,9 +1,13 @@
 //! `ETXTBSY` across mounts: no file is run on one while it is open for writing on another.
 //!
-//! A mount counts its own use first, and then has the leader ask the others that may have the file open. So
+//! A mount counts its own use first, and then has the leader ask those that may have the other use. So
 //! of two that race, at least one finds the other. Nothing is logged, and a silent mount is revoked as for a change.
+//!
+//! A whole farm runs one program, or appends to one log. So the leader remembers who has said no, and callers share
+//! each round of questions. A mount is asked again only once it has itself asked for that use, or has named the file
+//! as open, since one that was out of touch has not been asked.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use baton_host::{Map, Set};
 use baton_wire::{
@@ -15,33 +19,52 @@ use futures::future::join_all;
 
 use super::{Leader, waits::Flights};
 
-const CLEARANCES_MAX: usize = 16 * 1024;
+const REMEMBERED_MAX: usize = 16 * 1024;
 
 #[derive(Default)]
 pub struct Programs {
-    /// A whole farm runs one program, and must not be asked again for each start.
-    clearances: RefCell<Map<Ino, Clearance>>,
-    /// By file and the clearance's serial.
-    shared_rounds: Flights<(Ino, u64), bool>,
-    rounds: Flights<(Ino, Use, SessionId), bool>,
+    /// Forgetting one costs only a round.
+    users: RefCell<Map<(Ino, Use), Rc<Users>>>,
+    /// By [`Users::serial`]. Each gives the mounts that said yes.
+    rounds: Flights<u64, Rc<[SessionId]>>,
+    /// The same for one caller, so that its retry need not begin again.
+    checks: Flights<(u64, SessionId), Check>,
+    /// Each holder of the write token asks afresh, since a mount can become a writer without a word.
+    checks_to_buffer: Flights<(Ino, SessionId), bool>,
 }
 
-/// It ends when a mount asks to write the file, or with the version: a writer asks only if the file is executable.
-/// And it ends when a mount names the file as open, since one that was out of touch has not been asked.
-#[derive(Clone, Copy)]
-struct Clearance {
-    version: u64,
+/// The mounts that may have one use of a file.
+struct Users {
+    ino: Ino,
+    what: Use,
     serial: u64,
-    has_no_writer: bool,
+    /// The file's. A writer asks only if the file is executable, so what is known of writers ends with it.
+    version: u64,
+    /// With the serial at which each was last added.
+    sessions: RefCell<BTreeMap<SessionId, u64>>,
 }
 
-impl Programs {
-    pub(super) fn end_clearance(&self, ino: Ino) {
-        self.clearances.borrow_mut().remove(&ino);
+#[derive(Clone, Copy)]
+struct Check {
+    /// A serial from before any of its questions.
+    began: u64,
+    is_busy: bool,
+}
+
+impl Users {
+    fn may_include_other_than(&self, session: SessionId) -> bool {
+        self.sessions.borrow().keys().any(|it| *it != session)
     }
 }
 
 impl Leader {
+    /// The session may have that use of the file from now on.
+    pub(super) fn note_use(&self, session: SessionId, ino: Ino, what: Use) {
+        if let Some(users) = self.programs.users.borrow().get(&(ino, what)) {
+            users.sessions.borrow_mut().insert(session, self.tokens.borrow_mut().next_serial());
+        }
+    }
+
     pub(super) async fn admit_use(
         self: &Rc<Self>,
         session: SessionId,
@@ -49,58 +72,104 @@ impl Leader {
         what: Use,
     ) -> Result<Result<Detail, Errno>, Refusal> {
         self.ready().await?;
-        match what {
-            Use::Run if self.is_cleared(ino).await? => return Ok(Ok(Detail::Done)),
-            // That round may have found a writer that had gone before this call began.
-            Use::Run | Use::Buffer => {}
-            Use::Write => self.programs.end_clearance(ino),
-        }
-        let round = self.clone().is_in_use(ino, what.other(), Some(session));
-        let is_busy = self.programs.rounds.join_or_start(self, (ino, what, session), round).await?;
+        let is_busy = if what == Use::Buffer {
+            let check = self.clone().has_other_writer(ino, session);
+            self.programs.checks_to_buffer.join_or_start(self, (ino, session), check).await?
+        } else {
+            self.note_use(session, ino, what);
+            self.has_other_user(self.users_of(ino, what.other()), session).await?
+        };
         Ok(if is_busy { Err(Errno::TXTBSY) } else { Ok(Detail::Done) })
     }
 
-    async fn is_cleared(self: &Rc<Self>, ino: Ino) -> Result<bool, Refusal> {
-        let Clearance { serial, has_no_writer, .. } = self.clearance(ino);
-        if has_no_writer {
-            return Ok(true);
+    /// A user that asks after this call has begun finds the caller.
+    async fn has_other_user(
+        self: &Rc<Self>,
+        users: Rc<Users>,
+        caller: SessionId,
+    ) -> Result<bool, Refusal> {
+        let arrived = self.tokens.borrow_mut().next_serial();
+        while users.may_include_other_than(caller) {
+            let (key, check) =
+                ((users.serial, caller), self.clone().check_use(users.clone(), caller));
+            let check = self.programs.checks.join_or_start(self, key, check).await?;
+            if check.is_busy || check.began > arrived {
+                return Ok(check.is_busy);
+            }
         }
-        let round = self.clone().is_in_use(ino, Use::Write, None);
-        let is_clear =
-            !self.programs.shared_rounds.join_or_start(self, (ino, serial), round).await?;
-        // A writer that has asked meanwhile finds this caller's mount.
-        if let Some(clearance) = self.programs.clearances.borrow_mut().get_mut(&ino) {
-            clearance.has_no_writer |= is_clear && clearance.serial == serial;
-        }
-        Ok(is_clear)
+        Ok(false)
     }
 
-    fn clearance(&self, ino: Ino) -> Clearance {
+    async fn check_use(
+        self: Rc<Self>,
+        users: Rc<Users>,
+        caller: SessionId,
+    ) -> Result<Check, Refusal> {
+        let (began, rounds) = (self.tokens.borrow_mut().next_serial(), &self.programs.rounds);
+        // The round under way may have found a user that had gone before this call began, or missed a new one.
+        rounds.landed(users.serial).await;
+        let found =
+            rounds.join_or_start(&self, users.serial, self.clone().ask_users(users)).await?;
+        Ok(Check { began, is_busy: found.iter().any(|it| *it != caller) })
+    }
+
+    fn users_of(&self, ino: Ino, what: Use) -> Rc<Users> {
         let version = self.records().inode(ino).map_or(0, |inode| inode.attr.version);
-        let mut all = self.programs.clearances.borrow_mut();
-        if all.len() >= CLEARANCES_MAX {
+        let mut all = self.programs.users.borrow_mut();
+        if let Some(users) = all.get(&(ino, what))
+            && (what == Use::Run || users.version == version)
+        {
+            return users.clone();
+        }
+        if all.len() >= REMEMBERED_MAX {
             all.clear();
         }
-        if all.get(&ino).is_none_or(|it| it.version != version) {
-            let serial = self.tokens.borrow_mut().next_serial();
-            all.insert(ino, Clearance { version, serial, has_no_writer: false });
-        }
-        all[&ino]
+        let serial = self.tokens.borrow_mut().next_serial();
+        let openers = self.possible_openers(ino, what).into_iter().map(|it| (it, serial));
+        let sessions = RefCell::new(openers.collect());
+        let users = Rc::new(Users { ino, what, serial, version, sessions });
+        all.insert((ino, what), users.clone());
+        users
     }
 
-    async fn is_in_use(
+    async fn ask_users(self: Rc<Self>, users: Rc<Users>) -> Result<Rc<[SessionId]>, Refusal> {
+        let serial = self.tokens.borrow_mut().next_serial();
+        // One that is known to have closed the file must not be waited for if it has died.
+        let mut asked = self.possible_openers(users.ino, users.what);
+        asked.retain(|it| users.sessions.borrow().contains_key(it));
+        let found = self.ask_about_use(asked, users.ino, users.what).await;
+        users.sessions.borrow_mut().retain(|it, added| *added > serial || found.contains(it));
+        Ok(found.into_iter().collect())
+    }
+
+    async fn has_other_writer(
         self: Rc<Self>,
         ino: Ino,
-        what: Use,
-        except: Option<SessionId>,
+        caller: SessionId,
     ) -> Result<bool, Refusal> {
-        let mut users = Set::from_iter(self.silent_openers(ino));
-        users.extend(self.watchers_of(ino, what == Use::Buffer));
+        let mut asked = self.possible_openers(ino, Use::Buffer);
+        asked.remove(&caller);
+        Ok(!self.ask_about_use(asked, ino, Use::Buffer).await.is_empty())
+    }
+
+    fn possible_openers(&self, ino: Ino, what: Use) -> Set<SessionId> {
+        let watchers = self.watchers_of(ino, what == Use::Buffer);
+        self.silent_openers(ino).into_iter().chain(watchers).collect()
+    }
+
+    /// Gives those that have the file open for that use.
+    async fn ask_about_use(
+        self: &Rc<Self>,
+        sessions: Set<SessionId>,
+        ino: Ino,
+        what: Use,
+    ) -> Set<SessionId> {
         let ask = async |session| {
-            let serial = self.tokens.borrow_mut().next_serial();
-            self.ask_to_refresh((ino, session), &InUse { session, ino, what }, serial).await
+            let (question, serial) =
+                (InUse { session, ino, what }, self.tokens.borrow_mut().next_serial());
+            let open = self.ask_to_refresh((ino, session), &question, serial).await;
+            (!open.is_empty()).then_some(session)
         };
-        let answers = join_all(users.into_iter().filter(|it| Some(*it) != except).map(ask)).await;
-        Ok(answers.iter().any(|open| !open.is_empty()))
+        join_all(sessions.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 }

@@ -4,7 +4,10 @@
 
 mod room;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Borrow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use baton_host::Map;
 use baton_wire::{Ino, NodeId, SessionId, fs::Name, shard::Header, token::Token};
@@ -381,6 +384,24 @@ impl TokenTable {
         changes.flat_map(|(other, seq)| self.kept_through(other, seq))
     }
 
+    /// The changes that a directory's times show, and that their senders may still be ahead on.
+    pub fn changes_in(&self, dir: Ino) -> impl Iterator<Item = (SessionId, u64)> {
+        marks_on(&self.traces, Token::Inode(dir))
+    }
+
+    /// What they are ahead on. Changes of which nothing is kept any more are forgotten, so as not to be counted again.
+    pub fn kept_in(&mut self, dir: Ino) -> Vec<(SessionId, Token)> {
+        let mut kept = Vec::new();
+        for (session, seq) in Vec::from_iter(self.changes_in(dir)) {
+            let grants = self.kept_through(session, seq);
+            if grants.is_empty() {
+                self.traces.remove(&(Token::Inode(dir), session, seq));
+            }
+            kept.extend(grants);
+        }
+        kept
+    }
+
     /// The names in a directory that another session is ahead on, or that would betray one.
     pub fn names_ahead(&self, dir: Ino, session: SessionId) -> Vec<Token> {
         marks_in(&self.ahead, dir)
@@ -473,10 +494,12 @@ impl TokenTable {
     }
 }
 
-fn marks_on(marks: &Marks, token: &Token) -> impl Iterator<Item = (SessionId, u64)> {
-    let first = (!marks.is_empty()).then(|| (token.clone(), SessionId::default(), 0));
+fn marks_on(marks: &Marks, token: impl Borrow<Token>) -> impl Iterator<Item = (SessionId, u64)> {
+    let first = (!marks.is_empty()).then(|| (token.borrow().clone(), SessionId::default(), 0));
     let from_first = first.into_iter().flat_map(|first| marks.range(first..));
-    from_first.take_while(move |(marked, ..)| marked == token).map(|(_, by, seq)| (*by, *seq))
+    from_first
+        .take_while(move |(marked, ..)| marked == token.borrow())
+        .map(|(_, by, seq)| (*by, *seq))
 }
 
 /// The marks on a directory's names.

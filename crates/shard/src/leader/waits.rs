@@ -45,6 +45,10 @@ impl<K: Copy + Hash + Eq> Waits<K> {
         self.0.borrow().contains_key(key)
     }
 
+    pub fn count(&self, key: &K) -> usize {
+        self.0.borrow().get(key).map_or(0, |(_, count)| *count)
+    }
+
     pub fn notify(&self, key: &K) {
         if let Some((signal, _)) = self.0.borrow().get(key) {
             signal.notify();
@@ -104,6 +108,10 @@ impl<K: Clone + Hash + Eq + 'static, T: Clone + 'static> Flights<K, T> {
         }
         let landing = flights.get(&key).cloned();
         async move { landing.ok_or(Refusal::Unavailable)?.await.map_err(|_| Refusal::Unavailable)? }
+    }
+
+    pub fn is_under_way(&self, key: &K) -> bool {
+        self.0.borrow().contains_key(key)
     }
 
     /// Waits until no work is under way for this key.

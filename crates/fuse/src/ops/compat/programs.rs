@@ -82,10 +82,11 @@ impl Filesystem {
         Ok(())
     }
 
-    /// Fails if another node has the other use. A file that nobody may run costs nothing.
+    /// Fails if another node has the other use. Writing a file that nobody may run costs nothing.
     pub(in crate::ops) async fn check_other_nodes(&self, attr: &Attr, what: Option<Use>) -> Result {
         match what {
-            Some(what) if attr.mode & 0o111 != 0 => {
+            // The leader must hear of each runner, even if the mode has changed since the kernel checked it.
+            Some(what) if what == Use::Run || attr.mode & 0o111 != 0 => {
                 Box::pin(self.client.check_use(attr.ino, what)).await
             }
             _ => Ok(()),
