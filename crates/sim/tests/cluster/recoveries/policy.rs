@@ -274,7 +274,7 @@ fn one_step_lets_400_workstations_in_after_a_recovery() {
 }
 
 #[test]
-fn after_a_recovery_a_list_waits_for_each_workstation_that_may_have_cached_that_there_is_none() {
+fn after_a_recovery_a_list_outwaits_each_workstation_that_may_have_cached_that_there_is_none() {
     use baton_wire::acl::{DeclareAcls, Stage};
 
     use crate::acls::{give_list, stage_of};
@@ -285,8 +285,10 @@ fn after_a_recovery_a_list_waits_for_each_workstation_that_may_have_cached_that_
             assert!(!is_declared || cluster.ask(DeclareAcls::default()).await);
             decide_and_lose(cluster, async { cluster.world.pause(frozen) }).await;
             let store = cluster.nodes().into_iter().find(|node| cluster.stores(*node)).unwrap();
-            let outcome = give_list(&cluster.mount(store), ROOT).await;
-            assert_eq!(outcome, if is_declared { Ok(()) } else { Err(Errno::AGAIN) });
+            assert_eq!(cluster.map().await.is_marked(frozen), !is_declared);
+            assert_eq!(give_list(&cluster.mount(store), ROOT).await, Ok(()));
+            let map = cluster.map().await;
+            assert!(is_declared || !map.is_mounted(frozen) && !map.has_marks());
             assert_eq!(stage_of(cluster).await == Stage::Declared, is_declared);
         });
     }
