@@ -1,6 +1,7 @@
 //! The commands that change a node's place in the cluster, and the pace of rebuilds.
 
 mod park;
+mod wait;
 
 use std::{process::ExitCode, time::Duration};
 
@@ -16,6 +17,7 @@ use baton_wire::{
 };
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
+use self::wait::{SAY_AFTER, STALL_PATIENCE, Wait};
 use crate::admin::{Admin, Target};
 
 const DEATH_POLL: Duration = Duration::from_millis(50);
@@ -24,6 +26,8 @@ const POLL: Duration = Duration::from_millis(250);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// A node that waits to start afresh asks again twice a second, if it is running.
 const FRESH_START_PATIENCE: Duration = Duration::from_secs(5);
+/// Nodes that have just started, or have a new council leader to tell, get this long to vouch.
+const VOUCH_PATIENCE: Duration = Duration::from_secs(3);
 const BAR: &str = "{bar:30} {percent:>3}%  {msg}";
 
 #[derive(clap::Subcommand)]
@@ -163,6 +167,7 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool, give_up: bool) -> Result
     admin.ask(&drain).await?.with_context(|| format!("will not drain node {node}"))?;
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(BAR)?);
     let bar = bar.with_finish(ProgressFinish::AndClear);
+    let mut wait = Wait::new(admin.rpc.host().now());
     loop {
         let status = admin.ask(&GetStatus).await?;
         let row = find(&status, node)?;
@@ -179,6 +184,24 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool, give_up: bool) -> Result
             break;
         }
         let left = (row.trios + row.shard_replicas + usize::from(row.on_council)) as u64;
+        let now = admin.rpc.host().now();
+        let stalled_for = wait.stalled_for(now, left + row.stored + status.bytes_to_copy);
+        if stalled_for >= SAY_AFTER {
+            // Nothing replaces these, and a store keeps its copy until all three members have verified theirs.
+            let is_off = |it: &&NodeStatus| {
+                it.info.silent && it.info.standing == Standing::Maintenance && !it.holds_nothing()
+            };
+            let off = names(status.nodes.iter().filter(is_off).map(|it| &it.node));
+            let what = match off.is_empty() {
+                true => format!("the others to take over and verify what node {node} holds"),
+                false => format!("nodes {off}, which are parked or in maintenance, to be started"),
+            };
+            ensure!(
+                off.is_empty() || stalled_for < STALL_PATIENCE,
+                "waited in vain for {what}. Keep node {node} running, and run this again once they are"
+            );
+            wait.say(now, &what, &bar);
+        }
         let total = bar.length().unwrap_or(0).max(left);
         bar.set_length(total);
         bar.set_position(total - left);
@@ -226,14 +249,17 @@ async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
         find(&status, node)?.info.parking().is_none(),
         "node {node} is parked, and may be stopped once `baton park` has said so"
     );
-    let request = SetStanding { node, standing: Standing::Maintenance };
-    admin.ask(&request).await?.with_context(|| format!("node {node} cannot be spared"))?;
+    ask_to_spare(admin, node).await.with_context(|| format!("node {node} cannot be spared"))?;
     let (host, began) = (admin.rpc.host(), admin.rpc.host().now());
     loop {
         let status = admin.ask(&GetStatus).await?;
         if find(&status, node)?.shards_led == 0 && status.council_leader != node {
             // Its mount gets no new window, but a new council leader assumes that it has one.
             host.sleep(WINDOW + DRIFT_MARGIN).await;
+            // Another node may have failed, or been let go, meanwhile.
+            ask_to_spare(admin, node).await.with_context(|| {
+                format!("node {node} is marked, but cannot be spared now, so keep it running")
+            })?;
             println!("Node {node} may be stopped. Afterwards: baton maintenance {node} --end");
             return Ok(());
         }
@@ -241,6 +267,16 @@ async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
             bail!("node {node} is marked, but has not handed everything over; see `baton status`");
         }
         host.sleep(POLL).await;
+    }
+}
+
+async fn ask_to_spare(admin: &Admin, node: NodeId) -> Result<()> {
+    let (host, began) = (admin.rpc.host(), admin.rpc.host().now());
+    loop {
+        match admin.ask(&SetStanding { node, standing: Standing::Maintenance }).await? {
+            Err(Denied::Needed) if host.now() - began < VOUCH_PATIENCE => host.sleep(POLL).await,
+            outcome => return Ok(outcome?),
+        }
     }
 }
 
@@ -308,7 +344,7 @@ async fn write_off(admin: &Admin, confirmed: bool) -> Result<()> {
 
 /// Lets these nodes start afresh, and gives them a moment to.
 async fn write_off_disks(admin: &Admin, nodes: &[NodeId], confirmed: bool) -> Result<()> {
-    let names = nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+    let names = names(nodes);
     ensure!(
         confirmed,
         "the missing disks of nodes {names} may hold last copies, or votes without which a part of \
@@ -333,6 +369,10 @@ async fn cap(admin: &Admin, bytes_per_second: Option<u64>) -> Result<()> {
         None => println!("Copying is no longer capped."),
     }
     Ok(())
+}
+
+fn names<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
+    Vec::from_iter(nodes.into_iter().map(NodeId::to_string)).join(", ")
 }
 
 fn find(status: &Status, node: NodeId) -> Result<&NodeStatus> {

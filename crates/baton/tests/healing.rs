@@ -182,7 +182,13 @@ fn when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them() {
     kill_a_trio(&cluster, 20);
     expect(&cluster, 90, |status| !status["stranded_trios"].as_array().unwrap().is_empty());
     cluster.sh("baton write-off --yes");
-    expect(&cluster, 90, is_well);
+    expect(&cluster, 90, |status| {
+        let is_whole = |counts: &str, full| (0..full).all(|short| status[counts][short] == 0);
+        status["steady"] == true
+            && is_whole("trios_by_copies", 3)
+            && is_whole("groups_by_voters", 5)
+    });
+    cluster.sh("baton status && exit 1; test $? = 4");
     cluster.sh(r#"for i in $(seq 0 199); do
             if cat mnt/20/fill/$i > copy 2> error; then
                 cmp copy filler

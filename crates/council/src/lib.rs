@@ -19,6 +19,7 @@ mod history;
 mod laggards;
 mod leader;
 mod leases;
+pub mod margin;
 mod messages;
 pub mod park;
 mod plan;
@@ -41,6 +42,7 @@ use baton_rpc::Seed;
 use baton_wire::{NodeId, OtherFormat};
 pub use confirm::confirm_safety;
 pub use founding::{Founder, found};
+pub use plan::REPLACE_AFTER;
 pub use racks::{is_invisible, tidy_rack};
 
 #[derive(Clone, Debug)]

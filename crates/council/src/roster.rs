@@ -63,8 +63,12 @@ struct Heard {
 
 impl Heard {
     fn doubted(&self) -> impl Iterator<Item = TrioId> {
+        self.trios_that_are(Soundness::Doubted)
+    }
+
+    fn trios_that_are(&self, soundness: Soundness) -> impl Iterator<Item = TrioId> {
         let trios = self.last.iter().flat_map(|it| &it.copies).flat_map(|it| &it.trios);
-        trios.filter(|it| it.1 == Soundness::Doubted).map(|it| it.0)
+        trios.filter(move |it| it.1 == soundness).map(|it| it.0)
     }
 }
 
@@ -96,7 +100,8 @@ impl Roster {
         self.agents.insert(node, Heard { silence, absence, ..Heard::default() });
     }
 
-    /// Counts the node as absent for long enough to be replaced. Its next report undoes that.
+    /// Counts the node as absent for long enough to be replaced, unless it is in maintenance. Its next report
+    /// undoes that.
     pub fn presume_dead(&mut self, node: NodeId) {
         let heard = self.agents.entry(node).or_default();
         heard.silence = heard.silence.max(SILENT_AFTER);
@@ -234,8 +239,16 @@ impl Roster {
     }
 
     /// For how long the node has been silent when it should not have been.
-    pub fn absence(&self, node: NodeId) -> Duration {
-        self.agents.get(&node).map_or(Duration::ZERO, |heard| heard.absence)
+    pub fn absence(&self, map: &ClusterMap, node: NodeId) -> Duration {
+        let is_excused =
+            map.nodes.get(&node).is_some_and(|it| it.standing == Standing::Maintenance);
+        self.agents.get(&node).filter(|_| !is_excused).map_or(Duration::ZERO, |heard| heard.absence)
+    }
+
+    /// The trios of which the node last said that its disk had lost chunks.
+    pub fn depleted(&self, node: NodeId) -> Vec<TrioId> {
+        let heard = self.agents.get(&node);
+        heard.into_iter().flat_map(|it| it.trios_that_are(Soundness::Depleted)).collect()
     }
 
     /// Whether the node said that it cannot use its disk, when it last reported.

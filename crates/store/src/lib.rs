@@ -16,6 +16,7 @@ mod bookmark;
 mod crowd;
 mod hand_over;
 mod inventory;
+mod losses;
 mod mend;
 mod named;
 mod pace;
@@ -165,6 +166,7 @@ pub async fn run_observed(
         host.spawn_owned(store.clone().sweep_orphans()),
         host.spawn_owned(store.clone().sweep_everything()),
         host.spawn_owned(store.clone().hand_over_former_trios()),
+        host.spawn_owned(store.clone().look_for_losses()),
     ];
 
     let cause = store.shelf.failed().await;

@@ -63,7 +63,7 @@ impl Store {
         !self.shelf.has_failed() && self.held_trios().into_iter().all(is_sound)
     }
 
-    fn soundness(&self, trio: TrioId) -> Soundness {
+    pub fn soundness(&self, trio: TrioId) -> Soundness {
         let is_behind = self.owes(trio) || !self.shelf.damaged(trio, 1).is_empty();
         match self.coverage(trio) {
             _ if cfg!(sabotage = "vouch") => Soundness::Vouched,

@@ -35,6 +35,7 @@ pub struct Status {
     /// can be read has one at least.
     pub trios_by_copies: [usize; 4],
     /// The trios whose every complete copy was on a disk that has been lost, or has the same damage.
+    /// From level 10, also those that have been written off, until no file names a chunk that they lack.
     pub lost_trios: Vec<TrioId>,
     /// The trios that only the return of a dead node or a lost disk could repair.
     pub stranded_trios: Vec<TrioId>,
@@ -232,7 +233,9 @@ pub enum Denied {
     TooFewNodes,
     #[error("the other nodes lack the room for its data; add a node or delete files first")]
     TooLittleRoom,
-    #[error("some data is out of reach without this node; bring the silent nodes back first")]
+    #[error(
+        "some data is out of reach without this node; bring the silent nodes back, and let the others finish copying"
+    )]
     Needed,
     #[error("the node still holds data or replicas; drain it first")]
     NotDrained,

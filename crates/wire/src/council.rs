@@ -206,6 +206,14 @@ pub struct ReportComplete {
 }
 call!(106, Council, ReportComplete => Led<()>);
 
+/// From level 10: the sender has every chunk of the trio that a file or a snapshot names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportNoLoss {
+    pub trio: TrioId,
+    pub epoch: u64,
+}
+call!(135, Council, ReportNoLoss => Led<()>);
+
 /// A writer finds no trio that works without these nodes. The reply leads to a map that has one,
 /// if the cluster can make one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

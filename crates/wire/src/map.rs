@@ -225,6 +225,23 @@ pub struct TrioInfo {
     /// Its stores refuse new chunks. That is so while anyone is leaving, which is why a former
     /// member stays complete, and also once no complete member is left.
     pub closed: bool,
+    #[serde(with = "Since::<10>")]
+    pub loss: Loss,
+}
+
+/// Whether files or snapshots name chunks of a trio that a write-off has given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    #[default]
+    Unsuspected,
+    /// The trio's members are to compare what they have with what the shards name.
+    Suspected,
+    /// One of them has found all of that.
+    RuledOut,
+}
+
+impl Loss {
+    pub const LEVEL: Level = Level(10);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

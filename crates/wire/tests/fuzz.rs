@@ -30,6 +30,7 @@ fn fuzz_messages() {
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::BeginRevoke, council::AwaitRevoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
+            council::ReportNoLoss,
             council::Relay, council::Leave, council::ResignCouncil, council::FindStraggler);
         values!(bytes => council::Nudge, council::Forfeit, council::DiskFailed, council::StoreLoad,
             council::DiskRolledBack, council::Pulse, shard::Doubt);

@@ -54,6 +54,7 @@ fn golden_public_messages() {
         council::IsOutOfTouch,
         council::ReportSeats,
         council::ReportComplete,
+        council::ReportNoLoss,
         council::NeedTrio,
         council::WatchMap,
         council::Relay,

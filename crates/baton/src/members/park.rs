@@ -1,26 +1,27 @@
 //! `baton park`: switching several storage nodes off for a night, and the way back.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_council::park::{copies_to_move, parked, pick, trios_by_copies, work_left};
+use baton_council::{
+    margin::Nodes,
+    park::{Readiness, forecast, parked, pick, readiness, work_left},
+};
 use baton_wire::{
     NodeId,
-    admin::{Denied, GetStatus, NodeStatus, Park, SetStanding, Status},
-    map::{ClusterMap, Parking, Standing, VOTERS},
+    admin::{Denied, GetStatus, Park, SetStanding, Status},
+    map::{ClusterMap, Parking, Standing},
     store::COPIES,
     timing::{DRIFT_MARGIN, WINDOW},
 };
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use super::{BAR, HANDOVER_PATIENCE, POLL, find};
+use super::{BAR, POLL, STALL_PATIENCE, Wait, find, names};
 use crate::admin::{Admin, Target};
 
 /// Nodes that have just been started get this long to report.
 const RETURN_PATIENCE: Duration = Duration::from_secs(10);
-
-type Nodes = BTreeSet<NodeId>;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -60,10 +61,6 @@ fn numbers(text: &str) -> Result<Nodes, String> {
     let words = text.split(|it: char| it == ',' || it.is_whitespace()).filter(|it| !it.is_empty());
     let number = |word: &str| word.parse().map_err(|_| format!("{word:?} is not a node's number"));
     words.map(|word| number(word).map(NodeId)).collect()
-}
-
-fn names<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
-    Vec::from_iter(nodes.into_iter().map(NodeId::to_string)).join(", ")
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -106,33 +103,18 @@ async fn park(
     let parking = Parking { survives: args.survive.or(earlier).unwrap_or(0) };
     let bytes = bytes_to_move(map, status, &nodes, parking);
     let others = status.nodes.iter().filter(|it| it.info.is_serving() && !nodes.contains(&it.node));
-    ensure!(others.clone().count() >= VOTERS, Denied::TooFewNodes);
+    let foreseen = survivals(&readiness(map, status, &nodes, parking), &nodes)?;
     let room: u64 = others.filter(|it| !it.info.full).map(|it| it.free).sum();
     ensure!(bytes <= room, "the other nodes lack the room for {}", HumanBytes(bytes));
 
     let (map, survives) = if args.dry_run {
-        let as_they_are = failures_survived(map, status, &nodes);
-        (
-            map.clone(),
-            if copies_to_move(map, &nodes, parking) > 0 {
-                as_they_are.max(Some(parking.survives.into()))
-            } else {
-                as_they_are
-            },
-        )
+        (map.clone(), foreseen)
     } else {
         let request = Park { nodes: nodes.iter().copied().collect(), parking };
         admin.ask(&request).await?.context("nothing was parked")?;
-        let (map, status) = await_ready(admin, &nodes).await?;
-        let survives = failures_survived(&map, &status, &nodes);
-        (map, survives)
-    };
-    let Some(survives) = survives else {
-        bail!(
-            "some data would be out of reach without nodes {}, so they must keep running. First bring \
-             back the nodes that are silent or in maintenance; `baton park --end` gives parking up",
-            names(&nodes)
-        );
+        await_ready(admin, &nodes, parking).await.with_context(|| {
+            format!("keep nodes {} running; `baton park --end` gives parking up", names(&nodes))
+        })?
     };
     if args.json {
         let node = |node| json!({ "node": node, "endpoint": map.nodes[node].endpoint });
@@ -155,7 +137,7 @@ async fn park(
     println!("While they are off, {}", outlook(survives));
     for more in (survives as u8 + 1..COPIES as u8).map(|survives| Parking { survives }) {
         let bytes = bytes_to_move(&map, status, &nodes, more);
-        if copies_to_move(&map, &nodes, more) > 0 {
+        if forecast(&map, &nodes, more).survives >= Some(more.survives.into()) {
             println!(
                 "  --survive {} would first copy about {} in all.",
                 more.survives,
@@ -186,22 +168,25 @@ fn bytes_to_move(map: &ClusterMap, status: &Status, nodes: &Nodes, parking: Park
     let reporting = status.nodes.iter().filter(|row| row.has_reported);
     let (bytes, trios) =
         reporting.fold((0, 0), |sum, it| (sum.0 + it.stored, sum.1 + it.trios as u64));
-    bytes.div_ceil(trios.max(1)) * copies_to_move(map, nodes, parking) as u64
+    bytes.div_ceil(trios.max(1)) * forecast(map, nodes, parking).copies_to_move as u64
 }
 
-/// How many more nodes may fail with all data in reach. `None` if some is out of reach as it is.
-fn failures_survived(map: &ClusterMap, status: &Status, nodes: &Nodes) -> Option<usize> {
-    let copies = trios_by_copies(map, nodes).iter().position(|trios| *trios > 0)?;
-    // The parked nodes' seats move to nodes that are in service, and leave each group no weaker.
-    let voters = status.groups_by_voters.iter().position(|groups| *groups > 0)?;
-    let is_in_maintenance = |row: &&NodeStatus| {
-        row.info.standing == Standing::Maintenance
-            && !row.info.silent
-            && row.info.parking().is_none()
-    };
-    let may_stop = status.nodes.iter().filter(is_in_maintenance).count();
-    let spare_voters = voters.checked_sub(VOTERS / 2 + 1)?.saturating_sub(may_stop);
-    Some(copies.checked_sub(1)?.min(spare_voters))
+/// How many more nodes may fail with all data in reach, once these are ready.
+fn survivals(readiness: &Readiness, nodes: &Nodes) -> Result<usize> {
+    match readiness {
+        Readiness::Ready { survives } | Readiness::Waiting { survives, .. } => Ok(*survives),
+        Readiness::TooFewNodes => bail!(Denied::TooFewNodes),
+        Readiness::FallsShort { survives, away } => bail!(
+            "without nodes {}, {}. That is for want of nodes {}; see `baton status`",
+            names(nodes),
+            match survives {
+                Some(count) =>
+                    format!("all data would stay in reach through only {count} more failures"),
+                None => "some data would be out of reach".into(),
+            },
+            names(away)
+        ),
+    }
 }
 
 fn outlook(survives: usize) -> &'static str {
@@ -216,31 +201,44 @@ fn outlook(survives: usize) -> &'static str {
     }
 }
 
-async fn await_ready(admin: &Admin, nodes: &Nodes) -> Result<(ClusterMap, Status)> {
+/// Gives the map, and how many more nodes may fail.
+async fn await_ready(
+    admin: &Admin,
+    nodes: &Nodes,
+    parking: Parking,
+) -> Result<(ClusterMap, usize)> {
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(BAR)?);
     let (bar, host) = (bar.with_finish(ProgressFinish::AndClear), admin.rpc.host());
-    // The mounts get no new windows, but a new council leader assumes that they have them.
-    let (mut quiet_at, mut moved_at) = (host.now() + WINDOW + DRIFT_MARGIN, host.now());
+    let (mut wait, mut unready_at) = (Wait::new(host.now()), host.now());
+    let mut feasible_at = host.now();
     loop {
         let (map, status) = (admin.map().await?, admin.ask(&GetStatus).await?);
         ensure!(parked(&map).is_superset(nodes), "the parking was cancelled");
-        let left = work_left(&map, nodes) as u64;
-        // A copy or a vote counts only once its node vouches for it.
-        let doubtful = status.nodes.iter().filter(|row| !row.info.silent && row.trios_in_doubt > 0);
-        let doubtful =
-            Vec::from_iter(doubtful.map(|row| &row.node).filter(|it| !nodes.contains(it)));
-        let is_whole = status.groups_by_voters[..VOTERS] == [0; VOTERS];
-        if left > 0 {
-            (quiet_at, moved_at) = (host.now() + WINDOW + DRIFT_MARGIN, host.now());
-        } else if host.now() - moved_at > HANDOVER_PATIENCE {
-            ensure!(
-                doubtful.is_empty(),
-                "nodes {} do not vouch for all their copies, so keep the parked ones running; see `baton status`",
-                names(doubtful)
-            );
-            return Ok((map, status));
-        } else if doubtful.is_empty() && is_whole && host.now() >= quiet_at {
-            return Ok((map, status));
+        let (left, now) = (work_left(&map, nodes) as u64, host.now());
+        match readiness(&map, &status, nodes, parking) {
+            // The mounts get no new windows, but a new council leader assumes that they have them.
+            Readiness::Ready { survives } if now - unready_at >= WINDOW + DRIFT_MARGIN => {
+                return Ok((map, survives));
+            }
+            Readiness::Ready { .. } => feasible_at = now,
+            Readiness::Waiting { awaited, .. } => {
+                (unready_at, feasible_at) = (now, now);
+                let what = match awaited.is_empty() {
+                    true => "replicas to move or to vote".into(),
+                    false => {
+                        format!("nodes {} to have whole copies, or be replaced", names(&awaited))
+                    }
+                };
+                wait.say(now, &what, &bar);
+                let stalled_for = wait.stalled_for(now, left + status.bytes_to_copy);
+                ensure!(
+                    stalled_for < STALL_PATIENCE,
+                    "waited in vain for {what}; see `baton status`"
+                );
+            }
+            // A node may only be restarting.
+            _ if now - feasible_at < RETURN_PATIENCE => unready_at = now,
+            refusal => _ = survivals(&refusal, nodes)?,
         }
         let total = bar.length().unwrap_or(0).max(left);
         bar.set_length(total);

@@ -79,6 +79,7 @@ impl Agent {
         routes.add(&[Role::Shard], Leader::is_out_of_touch);
         routes.add(&[Role::Shard], Leader::report_seats);
         routes.add(&[Role::Store], Leader::report_complete);
+        routes.add(&[Role::Store], Leader::report_no_loss);
         routes.add_with(&[Role::Council], Leader::check_in, |it: &CheckIn| Some(&it.endpoint));
         routes.add_with(&[Role::Council], Leader::register, |it| Some(&it.endpoint));
         routes.add(&[Role::Council], Leader::disclaim);

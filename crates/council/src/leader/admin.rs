@@ -17,6 +17,7 @@ use baton_wire::{
 use super::{Answer, Leader, status::status};
 use crate::{
     leases::live_sessions,
+    margin::{Margin, with_those_in_maintenance},
     messages::Stamp,
     plan,
     state::{Command, may_take_standing},
@@ -63,9 +64,16 @@ impl Leader {
         asked: SetStanding,
     ) -> Answer<Result<(), Denied>> {
         let SetStanding { node, standing } = asked;
+        if standing == Standing::Maintenance {
+            self.await_roll_call().await;
+        }
         self.confirm().await?;
         let current = self.council.state().map().nodes.get(&node).map(|info| info.standing);
         let allowed = may_take_standing(&self.council.state(), node, standing);
+        // Also if it is in maintenance already, since whoever asks again is about to stop it.
+        if allowed.is_ok() && standing == Standing::Maintenance && self.is_needed(node) {
+            return Ok(Err(Denied::Needed));
+        }
         if allowed.is_err() || current == Some(standing) {
             return Ok(allowed);
         }
@@ -266,6 +274,12 @@ impl Leader {
             self.host().node(),
             self.summarize_snapshots(),
         )
+    }
+
+    fn is_needed(&self, node: NodeId) -> bool {
+        let state = self.council.state();
+        let stopping = with_those_in_maintenance(state.map(), &[node].into());
+        Margin::by_roster(&state, &self.roster.borrow(), &stopping).needed.contains(&node)
     }
 
     fn others_have_room_for(&self, node: NodeId) -> bool {

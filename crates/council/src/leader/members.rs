@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 use baton_consensus::NotLeader;
 use baton_wire::{
     Life, NodeId, ShardId,
-    council::{NeedTrio, ReportComplete, ReportSeats},
+    council::{NeedTrio, ReportComplete, ReportNoLoss, ReportSeats},
     map::MapUpdate,
 };
 
@@ -13,7 +13,7 @@ use super::{Answer, Leader};
 use crate::{
     messages::{Briefing, CheckIn, CheckedIn, Disclaim, Register, Report, Stamp, Unwelcome},
     plan,
-    state::{Command, GroupId, Registration, Seated},
+    state::{Command, Completion, GroupId, Registration, Seated},
 };
 
 const VOUCH_POLL: Duration = Duration::from_millis(50);
@@ -119,6 +119,14 @@ impl Leader {
             }
             self.host().sleep(VOUCH_POLL).await;
         }
+    }
+
+    pub async fn report_no_loss(self: Rc<Self>, node: NodeId, report: ReportNoLoss) -> Answer<()> {
+        let ReportNoLoss { trio, epoch } = report;
+        if !self.council.state().suspects_loss(trio) {
+            return self.confirm().await;
+        }
+        self.commit(Command::RuleOutLoss(node, Completion { trio, epoch })).await
     }
 
     pub async fn need_trio(self: Rc<Self>, node: NodeId, need: NeedTrio) -> Answer<MapUpdate> {

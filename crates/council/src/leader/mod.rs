@@ -170,6 +170,10 @@ impl Leader {
         if self.council.state().map().nodes.values().any(|it| it.is_slow || it.parked.is_some()) {
             self.host().level().learn(Level(9));
         }
+        // Or a trio without what is known of its loss.
+        if self.council.state().map().level >= baton_wire::map::Loss::LEVEL {
+            self.host().level().learn(baton_wire::map::Loss::LEVEL);
+        }
         self.group.propose(self.term, &command).await
     }
 

@@ -11,12 +11,12 @@ use baton_wire::{
     NodeId, ReplicaId, SessionId, ShardId, TrioId,
     admin::{NodeStatus, Safety, Status},
     council::Soundness,
-    map::{ClusterMap, DiskState, ShardInfo, Standing, VOTERS},
+    map::{ClusterMap, DiskState, ShardInfo, Standing, TrioInfo},
     snapshot::Summary,
-    store::COPIES,
 };
 
 use crate::{
+    margin::Margin,
     plan::{may_have_strays, may_hold_last_copy, stranded_trios},
     roster::Roster,
     state::{GroupId, QUORUM, State, holders},
@@ -80,37 +80,22 @@ pub fn status(
         state.needs_disk(*node, |_| true) || may_hold_last_copy(state, roster, *node, |_| true)
     };
 
-    let (mut groups_by_voters, mut awaited) = ([0; VOTERS + 1], BTreeSet::new());
+    let margin = Margin::by_roster(state, roster, &BTreeSet::new());
+    let mut awaited = BTreeSet::new();
     for (group, _) in state.groups() {
-        let strength = state.strength(group, |node| roster.vouches_for_vote(node, group));
-        groups_by_voters[strength.min(VOTERS)] += 1;
         let waits = state.working_voters(group).flat_map(|node| roster.awaited(node, group));
         awaited.extend(waits.filter(|node| !in_touch(node)));
     }
-    let (mut trios_by_copies, mut lost_trios) = ([0; 4], Vec::new());
     // The trios whose holders may lack chunks that a former holder still has.
-    let mut short_trios = state.written_off.clone();
-    for (&trio, info) in &map.trios {
-        let copies = holders(info).filter(in_touch).map(|node| roster.soundness(node, trio, info));
-        let copies = Vec::from_iter(copies);
-        let count = count_copies(&copies, !holders(info).all(|it| in_touch(&it)));
-        short_trios.extend((count == 0).then_some(trio));
-        // A store drops a stray only once three members have verified theirs. Until then it may be
-        // the only copy, whatever the members vouch for.
-        let has_strays =
-            |node: &NodeId| in_touch(node) && may_have_strays(state, roster, *node, trio);
-        // So may a member's chunks be, until it has compared lists with the others.
-        let is_comparing = |node: NodeId| {
-            in_touch(&node) && roster.soundness(node, trio, info) != Soundness::Vouched
-        };
-        let is_handing_over = state.written_off.contains(&trio)
-            && (map.nodes.keys().any(has_strays)
-                || info.members.iter().map(|it| it.node).chain(holders(info)).any(is_comparing));
-        trios_by_copies[if is_handing_over { count.min(1) } else { count }] += 1;
+    let short_trios = &state.written_off | &margin.unreachable;
+    let is_lost = |(trio, info): &(&TrioId, &TrioInfo)| {
         let may_return = holders(info).any(|node| !in_touch(&node) && !lacks_disk(node));
-        let is_lost = !may_return && (copies.is_empty() || copies.contains(&Soundness::Ruined));
-        lost_trios.extend(is_lost.then_some(trio));
-    }
+        let is_ruined = |node| roster.soundness(node, **trio, info) == Soundness::Ruined;
+        let running = || holders(info).filter(in_touch);
+        state.suspects_loss(**trio)
+            || !may_return && (running().next().is_none() || running().any(is_ruined))
+    };
+    let lost_trios = Vec::from_iter(map.trios.iter().filter(is_lost).map(|it| *it.0));
     let is_led = |(shard, info): &(&ShardId, &ShardInfo)| {
         let is_waiting = |node| !roster.awaited(node, GroupId::Shard(**shard)).is_empty();
         info.leader.is_some_and(|node| in_touch(&node) && !is_waiting(node))
@@ -125,7 +110,7 @@ pub fn status(
         } else if map.shards.values().filter_map(|info| info.leader).any(is_long_gone) {
             Safety::Unavailable
         } else {
-            safety(&groups_by_voters, &trios_by_copies)
+            margin.safety()
         },
         level: state.map().level,
         ready: leaderless_shards == 0,
@@ -135,8 +120,8 @@ pub fn status(
         usage: roster.usage(map),
         shards: map.shards.len(),
         leaderless_shards,
-        groups_by_voters,
-        trios_by_copies,
+        groups_by_voters: margin.groups_by_voters,
+        trios_by_copies: margin.trios_by_copies,
         lost_trios,
         stranded_trios: stranded_trios(state, roster),
         needed_disks: map.nodes.keys().copied().filter(is_needed).collect(),
@@ -148,29 +133,6 @@ pub fn status(
         nodes: node_statuses(state, roster, &short_trios),
         snapshots,
         acls: baton_wire::acl::Summary { acls: map.acls, marked: map.marked().collect() },
-    }
-}
-
-/// How many of the copies that are in touch can be relied on. One that is merely in doubt can most
-/// likely be read, so it is not reported as none at all.
-fn count_copies(copies: &[Soundness], has_silent: bool) -> usize {
-    let is_depleted = has_silent && copies.iter().all(|copy| *copy == Soundness::Depleted);
-    if copies.is_empty() || is_depleted || copies.contains(&Soundness::Ruined) {
-        return 0;
-    }
-    copies.iter().filter(|copy| **copy == Soundness::Vouched).count().clamp(1, COPIES)
-}
-
-fn safety(groups_by_voters: &[usize], trios_by_copies: &[usize]) -> Safety {
-    let fewest =
-        |counts: &[usize]| counts.iter().position(|&count| count > 0).unwrap_or(usize::MAX);
-    let deaths_to_stop =
-        fewest(groups_by_voters).saturating_sub(QUORUM - 1).min(fewest(trios_by_copies));
-    match deaths_to_stop {
-        0 => Safety::Unavailable,
-        1 => Safety::AtRisk,
-        2 => Safety::Degraded,
-        _ => Safety::Safe,
     }
 }
 

@@ -47,6 +47,9 @@ pub struct Site<'a> {
     pub node: NodeId,
     pub info: &'a NodeInfo,
     absence: Duration,
+    silence: Duration,
+    /// The trios of which its disk has lost chunks.
+    pub depleted: Vec<TrioId>,
     /// It has only just joined, and a recovery could overlook whatever it was given.
     is_unwitnessed: bool,
     /// Writers have lately needed a trio without it.
@@ -98,6 +101,11 @@ impl Site<'_> {
     /// Silent for this long, and not expected back.
     pub fn is_missing_for(&self, time: Duration) -> bool {
         self.info.silent && self.absence >= time || self.info.standing == Standing::Removed
+    }
+
+    /// Silent for this long, even if it is expected back.
+    pub fn is_off_for(&self, time: Duration) -> bool {
+        self.info.silent && self.silence >= time
     }
 
     pub fn is_dead(&self) -> bool {
@@ -303,7 +311,9 @@ fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
     let site = |(at, (&node, info)): (At, (_, &'a NodeInfo))| Site {
         node,
         info,
-        absence: roster.absence(node),
+        absence: roster.absence(state.map(), node),
+        silence: roster.silence(node),
+        depleted: roster.depleted(node),
         is_avoided: roster.is_avoided(node),
         unmendable: roster.unmendable(node),
         is_unwitnessed: roster.lacks_witnesses(node) && !state.holds_anything(node),

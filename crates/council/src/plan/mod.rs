@@ -43,6 +43,7 @@ impl Planner {
         let mut layout = Layout::survey(state, roster);
         self.evening.look_for_growth(&layout);
         layout.repair_trios();
+        layout.suspect_earlier_losses();
         layout.repair_groups();
         layout.replace_unfit_leaders();
         layout.add_shards();
@@ -98,7 +99,7 @@ fn has_open_trio(state: &State, avoid: &[NodeId], is_fit: impl Fn(&NodeInfo) -> 
 /// lacks what only a dead node can have.
 pub fn stranded_trios(state: &State, roster: &Roster) -> Vec<TrioId> {
     let is_stranded = |trio, info: &TrioInfo| {
-        let is_dead = |node| roster.absence(node) >= REPLACE_AFTER;
+        let is_dead = |node| roster.absence(state.map(), node) >= REPLACE_AFTER;
         let is_short = |node| {
             matches!(roster.soundness(node, trio, info), Soundness::Depleted | Soundness::Ruined)
         };

@@ -7,14 +7,15 @@ use baton_wire::{
     Level, TrioId,
     admin::Denied,
     council::{Announce, ReportComplete},
-    map::{ClusterMap, Parking, Standing},
+    map::{ClusterMap, Loss, Parking, Standing},
 };
 
 use super::*;
 use crate::{
+    margin::{Margin, with_those_in_maintenance},
     messages::{Register, Report, Stamp},
     park,
-    state::{GroupId, Seated, holders},
+    state::{Completion, GroupId, Seated, holders},
 };
 
 const TERABYTE: u64 = 1 << 40;
@@ -471,6 +472,10 @@ impl Model {
         self.up.retain(|node, _| !nodes.contains(node));
     }
 
+    fn trios_by_copies_without(&self, nodes: &BTreeSet<NodeId>) -> [usize; 4] {
+        Margin::by_map(&self.map(), &with_those_in_maintenance(&self.map(), nodes)).trios_by_copies
+    }
+
     fn copies_moved(&self) -> usize {
         self.steps.iter().filter(|step| matches!(step, Step::MoveCopy { .. })).count()
     }
@@ -482,7 +487,7 @@ fn nodes_are_picked_for_parking_that_share_no_trio_where_there_are_such() {
         let model = Model::found(nodes, racks);
         let picked = model.pick_to_park(count);
         assert_eq!(picked.len(), count);
-        assert_eq!(park::trios_by_copies(&model.map(), &picked)[..2], [0, 0], "{nodes} in {racks}");
+        assert_eq!(model.trios_by_copies_without(&picked)[..2], [0, 0], "{nodes} in {racks}");
     }
 }
 
@@ -492,7 +497,7 @@ fn parked_nodes_give_up_their_seats_and_only_the_copies_that_were_asked_for() {
         let mut model = Model::found(16, 0);
         model.write_data();
         let nodes = model.pick_to_park(count);
-        let foreseen = park::copies_to_move(&model.map(), &nodes, Parking { survives });
+        let foreseen = park::forecast(&model.map(), &nodes, Parking { survives }).copies_to_move;
         assert_eq!(foreseen == 0, (count, survives) == (4, 0));
         model.park(&nodes, survives);
         let is_theirs =
@@ -502,7 +507,7 @@ fn parked_nodes_give_up_their_seats_and_only_the_copies_that_were_asked_for() {
         model.settle();
         assert!(foreseen > 0 || model.copies_moved() == 0);
         assert!(model.group_sets().iter().all(|set| set.len() == 5 && set.is_disjoint(&nodes)));
-        let short = &park::trios_by_copies(&model.map(), &nodes)[..=survives.into()];
+        let short = &model.trios_by_copies_without(&nodes)[..=survives.into()];
         assert!(short.iter().all(|trios| *trios == 0), "{count}, {survives}: {short:?}");
 
         for node in nodes {
@@ -523,7 +528,54 @@ fn a_last_copy_is_repaired_at_once_however_many_are_parked() {
     model.park(&model.pick_to_park(7), 1);
     let dead = model.up.pop_first().unwrap().0;
     model.run(8);
-    assert_eq!(park::trios_by_copies(&model.map(), &BTreeSet::from([dead]))[..2], [0, 0]);
+    assert_eq!(model.trios_by_copies_without(&BTreeSet::from([dead]))[..2], [0, 0]);
+}
+
+#[test]
+fn a_parked_node_that_is_declared_dead_is_not_rebuilt() {
+    let mut model = Model::found(8, 0);
+    let nodes = model.pick_to_park(1);
+    model.park(&nodes, 0);
+    model.run(100);
+    model.roster.presume_dead(*nodes.first().unwrap());
+    assert_eq!(model.planner.plan(&model.council.state(), &model.roster, true), []);
+}
+
+#[test]
+fn a_rebuild_goes_on_without_a_node_that_is_off_for_maintenance() {
+    let mut model = Model::found(9, 0);
+    model.stores_stall = true;
+    model.up.remove(&NodeId(8));
+    model.run(70);
+    let incoming = |model: &Model| {
+        let members = model.map().trios.into_values().flat_map(|trio| trio.members);
+        members.filter(|it| !it.complete).map(|it| it.node).next()
+    };
+    let target = incoming(&model).unwrap();
+    model.log(Command::SetStanding(target, Standing::Maintenance)).unwrap();
+    model.up.remove(&target);
+    model.stores_stall = false;
+    model.run(70);
+    assert_eq!(incoming(&model), None);
+    assert_eq!(Margin::by_map(&model.map(), &BTreeSet::new()).without_loss(), Some(2));
+}
+
+#[test]
+fn a_write_off_of_an_earlier_level_is_looked_into_once() {
+    let mut model = Model::found(5, 0);
+    let trio = TrioId(7);
+    let entry = Level(9).encode(&Command::MarkWrittenOff(vec![trio]));
+    let _ = Table::in_memory().apply(&model.council, 0, &entry);
+    assert_eq!(model.map().trios[&trio].loss, Loss::Unsuspected);
+    assert!(model.council.state().suspects_loss(trio));
+    model.run(2);
+    let info = model.map().trios[&trio].clone();
+    assert_eq!(info.loss, Loss::Suspected);
+    for (epoch, is_suspected) in [(info.epoch - 1, true), (info.epoch, false)] {
+        model.log(Command::RuleOutLoss(info.members[0].node, Completion { trio, epoch })).unwrap();
+        model.run(2);
+        assert_eq!(model.council.state().suspects_loss(trio), is_suspected);
+    }
 }
 
 #[test]

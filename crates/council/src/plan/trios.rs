@@ -4,10 +4,13 @@ use std::{cmp::Reverse, time::Duration};
 
 use baton_wire::{
     NodeId, TrioId,
-    map::{TrioInfo, VOTERS},
+    map::{Loss, TrioInfo, VOTERS},
 };
 
-use super::layout::{At, Layout, Site, without};
+use super::{
+    REPLACE_AFTER,
+    layout::{At, Layout, Site, without},
+};
 use crate::{
     park,
     state::{LAST_RESORT_LEVEL, QUORUM, Step, holders},
@@ -68,12 +71,18 @@ impl Layout<'_> {
         for (place, member) in info.members.iter().enumerate() {
             let Some(from) = self.at(member.node) else { return };
             let site = &self.sites[from];
-            let is_lost = site.is_dead()
-                || site.is_missing_for(LAST_COPY_AFTER) && (is_urgent || site.is_draining())
+            let patience =
+                if is_urgent || site.is_draining() { LAST_COPY_AFTER } else { REPLACE_AFTER };
+            // Maintenance excuses a node only for the copies that it has whole.
+            let is_whole = member.complete && !site.depleted.contains(&trio);
+            let is_lost = site.is_missing_for(patience)
+                || !is_whole && site.is_off_for(patience)
                 || site.info.full && !member.complete;
             let is_retiring = (site.is_draining()
-                || site.is_parked()
-                    && park::has_too_many(members.iter().map(|at| self.sites[*at].info))
+                || park::must_give_up_copy(
+                    site.info,
+                    members.iter().map(|at| self.sites[*at].info),
+                )
                 || !site.info.silent && site.unmendable.contains(&trio))
                 && self.may_close_another();
             if !is_lost && !is_retiring {
@@ -104,6 +113,16 @@ impl Layout<'_> {
             }
         }
         self.steps.push(Step::WriteOff(trio));
+    }
+
+    /// A write-off below [`Loss::LEVEL`] did not ask the stores what it had cost.
+    pub(super) fn suspect_earlier_losses(&mut self) {
+        let state = self.state;
+        let is_unasked = |trio: &&TrioId| {
+            state.suspects_loss(**trio) && state.map().trios[trio].loss == Loss::Unsuspected
+        };
+        self.steps
+            .extend(state.written_off.iter().filter(is_unasked).map(|it| Step::SuspectLoss(*it)));
     }
 
     fn add_trio(&mut self, avoid: &[NodeId], is_desperate: bool) -> bool {

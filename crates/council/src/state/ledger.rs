@@ -8,7 +8,7 @@ use std::{
 use baton_consensus::Table;
 use baton_wire::{
     DecodeError, Level, NodeId, ProjectId, ReplicaId, SessionId, ShardId, Since, TrioId,
-    map::{ClusterMap, MapChange, Seats},
+    map::{ClusterMap, Loss, MapChange, Seats},
 };
 use serde::{Deserialize, Serialize};
 
@@ -159,8 +159,7 @@ impl State {
     }
 
     pub fn groups(&self) -> impl Iterator<Item = (GroupId, &Seats)> {
-        let shards = self.map().shards.iter().map(|(&id, info)| (GroupId::Shard(id), &info.seats));
-        [(GroupId::Council, &self.map().council)].into_iter().chain(shards)
+        crate::margin::groups(self.map())
     }
 
     pub fn voters(&self, group: GroupId) -> &[ReplicaId] {
@@ -176,18 +175,12 @@ impl State {
         self.voters(group).iter().filter(works).map(|voter| voter.node)
     }
 
-    /// How many working voters the group is sure to have. Its last report may be a swap behind, so
-    /// the replicas that it is moving to must be as sound as those that it has reported.
-    pub fn strength(&self, group: GroupId, works: impl Fn(NodeId) -> bool) -> usize {
-        let count = |replicas: &[ReplicaId], works: &dyn Fn(NodeId) -> bool| {
-            let is_sound = |replica: &&ReplicaId| {
-                let info = self.map().nodes.get(&replica.node);
-                info.is_some_and(|info| !info.silent && info.has(**replica)) && works(replica.node)
-            };
-            replicas.iter().filter(is_sound).count()
-        };
-        let wanted = self.seats(group).map_or(0, |seats| count(&seats.wanted, &|_| true));
-        count(self.voters(group), &works).min(wanted)
+    /// Whether files may name chunks of the trio that have been written off. Below [`Loss::LEVEL`] no store
+    /// would ever say otherwise.
+    pub fn suspects_loss(&self, trio: TrioId) -> bool {
+        self.map().level >= Loss::LEVEL
+            && self.written_off.contains(&trio)
+            && self.map().trios.get(&trio).is_some_and(|info| info.loss != Loss::RuledOut)
     }
 
     /// Whether the group has exactly the voters that it should.
@@ -275,6 +268,7 @@ impl<'a> Writer<'a> {
 
     pub fn mark_written_off(&mut self, trio: TrioId) {
         self.write(Row::WrittenOff(trio));
+        self.set_loss(trio, Loss::Suspected);
     }
 
     pub fn set_growth(&mut self, has_grown: bool) {

@@ -105,6 +105,8 @@ pub enum Command {
     MarkSlow(NodeId, bool),
     /// From level 9.
     Park(Vec<NodeId>, Parking),
+    /// From level 10.
+    RuleOutLoss(NodeId, Completion),
 }
 
 /// One decision of the planner.
@@ -128,6 +130,8 @@ pub enum Step {
     WriteOff(TrioId),
     /// Whether data is yet to be evened out because nodes have arrived, from level 9.
     Growth(bool),
+    /// From level 10, for a trio that was written off before.
+    SuspectLoss(TrioId),
 }
 
 /// A Raft group.
@@ -220,6 +224,7 @@ impl Writer<'_> {
             Command::Announce(leader, announce) => self.announce(leader, announce),
             Command::Seated(group, seated) => self.seat(group, seated),
             Command::Complete(node, report) => self.complete(node, report),
+            Command::RuleOutLoss(node, report) => self.rule_out_loss(node, report),
             Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
             Command::RebuildCap(cap) => self.change(MapChange::RebuildCap(cap)),
             Command::Disclaim(node, recorded) => self.disclaim(node, recorded),

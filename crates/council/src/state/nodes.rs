@@ -111,7 +111,8 @@ impl State {
     }
 
     /// Whether some group or trio works now, but would not without this node and all the others
-    /// that are in maintenance.
+    /// that are in maintenance. Replicas must decide alike, so this goes by the log alone. The leader
+    /// asks [`Margin`](crate::margin::Margin) first, which also knows whether the copies are sound.
     fn needs(&self, node: NodeId) -> bool {
         let stays = |other: &NodeId| {
             let info = self.map().nodes.get(other).filter(|_| *other != node);

@@ -2,7 +2,7 @@
 
 use baton_wire::{
     Level, NodeId, ReplicaId, ShardId, TrioId,
-    map::{MapChange, Seats, ShardInfo, Standing, TrioInfo, TrioMember},
+    map::{Loss, MapChange, Seats, ShardInfo, Standing, TrioInfo, TrioMember},
 };
 
 use super::{Completion, GroupId, Seated, Step, Writer};
@@ -30,6 +30,7 @@ impl Writer<'_> {
             Step::MoveSeat { group, from, to } => self.move_seat(group, from, to),
             Step::MoveCopy { trio, from, to } => self.move_copy(trio, from, to),
             Step::WriteOff(trio) => self.write_off(trio),
+            Step::SuspectLoss(trio) => self.set_loss(trio, Loss::Suspected),
             Step::Growth(has_grown) => self.set_growth(has_grown),
             Step::Prefer(shard, node) => {
                 let preferred = Some(node);
@@ -167,8 +168,29 @@ impl Writer<'_> {
         {
             info.members.iter_mut().for_each(|member| member.complete = true);
             info.epoch += 1;
-            self.mark_written_off(trio);
             self.set_trio(trio, info);
+            self.mark_written_off(trio);
+        }
+    }
+
+    /// A later write-off raises the epoch, or else is of a disk whose node is silent.
+    pub(super) fn rule_out_loss(&mut self, node: NodeId, report: Completion) {
+        let is_current = |it: &TrioInfo| {
+            (it.epoch, it.loss) == (report.epoch, Loss::Suspected)
+                && holders(it).any(|it| it == node)
+        };
+        if self.map().trios.get(&report.trio).is_some_and(is_current)
+            && self.map().nodes.get(&node).is_some_and(|info| !info.silent)
+        {
+            self.set_loss(report.trio, Loss::RuledOut);
+        }
+    }
+
+    pub(super) fn set_loss(&mut self, trio: TrioId, loss: Loss) {
+        if self.entry_level() >= Loss::LEVEL
+            && let Some(info) = self.map().trios.get(&trio).filter(|info| info.loss != loss)
+        {
+            self.change(MapChange::Trio(trio, TrioInfo { loss, ..info.clone() }));
         }
     }
 

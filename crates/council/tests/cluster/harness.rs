@@ -13,8 +13,10 @@ use baton_host::{Signal, race};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
     Address, Call, Level, NodeId, Role, SessionId,
-    admin::{GetMap, GetStatus, Status},
-    council::{Copies, Forfeit, Join, Joined, Led, Nudge, Renew, Soundness, StoreLoad},
+    admin::{GetMap, GetStatus, Safety, Status},
+    council::{
+        Copies, Forfeit, Join, Joined, Led, Nudge, OnProbation, Renew, Soundness, StoreLoad,
+    },
     map::{ClusterMap, DiskState, NodeInfo},
     timing::{RENEW_EVERY, WINDOW},
 };
@@ -35,6 +37,7 @@ pub struct Cluster {
     /// The map that each node's shard role has, once the agent has given it one.
     pub followers: Rc<RefCell<BTreeMap<NodeId, MapWatch>>>,
     pub exits: Rc<RefCell<BTreeMap<NodeId, Error>>>,
+    shard_roles: Rc<RefCell<BTreeMap<NodeId, Rpc>>>,
     links: RefCell<BTreeMap<Role, CouncilLink>>,
 }
 
@@ -75,8 +78,8 @@ impl Cluster {
         for founder in &founders {
             baton_council::found(&*world.disk(founder.node), CLUSTER, &founders).unwrap();
         }
-        let (mounts, followers, exits, links) = Default::default();
-        Self { world, mounts, followers, exits, links }
+        let (mounts, followers, exits, shard_roles, links) = Default::default();
+        Self { world, mounts, followers, exits, shard_roles, links }
     }
 
     pub fn boot(&mut self, node: NodeId) {
@@ -95,8 +98,10 @@ impl Cluster {
             exits.borrow_mut().insert(node, error);
         });
         let (host, followers) = (self.world.host(node, Role::Shard), self.followers.clone());
+        let shard_roles = self.shard_roles.clone();
         host.clone().spawn(async move {
             let rpc = Rpc::new(host);
+            shard_roles.borrow_mut().insert(node, rpc.clone());
             let watch = MapWatch::follow_agent(rpc.clone()).await;
             followers.borrow_mut().insert(node, watch.clone());
             let is_missing = |info: &NodeInfo| info.disk == DiskState::Missing;
@@ -109,6 +114,23 @@ impl Cluster {
             }
         });
         self.mount(node);
+    }
+
+    /// Has every node vouch for its copies and votes, as its store and shards would.
+    pub fn vouch(&self) {
+        for (&node, rpc) in self.shard_roles.borrow().iter() {
+            let (rpc, agent) = (rpc.clone(), Address { node, role: Role::Council });
+            rpc.host().clone().spawn(async move {
+                loop {
+                    rpc.cast(agent, &StoreLoad::default());
+                    rpc.cast(agent, &OnProbation(Vec::new()));
+                    rpc.host().sleep(secs(1.0)).await;
+                }
+            });
+        }
+        self.wait_until("all have vouched", 5.0, |it| {
+            it.ask(Role::Admin, &GetStatus).safety == Safety::Safe
+        });
     }
 
     pub fn mount(&mut self, node: NodeId) {
@@ -180,6 +202,7 @@ impl Drop for Cluster {
         self.links.take();
         self.mounts.clear();
         self.followers.take();
+        self.shard_roles.take();
         self.world.shutdown();
         assert!(
             std::thread::panicking() || self.world.leaks().is_empty(),

@@ -49,6 +49,7 @@ fn a_new_node_is_enrolled_and_given_a_shard_and_trios() {
 #[test]
 fn a_drained_or_resting_leader_hands_over() {
     let cluster = Cluster::start(3, 6);
+    cluster.vouch();
     let first = cluster.leader();
     assert_eq!(set(&cluster, first, Standing::Maintenance), Ok(()));
     cluster.wait_until("handed over", 2.0, |it| it.leader() != first);
@@ -62,6 +63,7 @@ fn a_drained_or_resting_leader_hands_over() {
 #[test]
 fn what_would_break_the_promises_is_refused() {
     let cluster = Cluster::start(4, 5);
+    cluster.vouch();
     assert_eq!(set(&cluster, NodeId(4), Standing::Draining), Err(Denied::TooFewNodes));
     assert_eq!(set(&cluster, NodeId(4), Standing::Removed), Err(Denied::NotDrained));
     assert_eq!(set(&cluster, NodeId(77), Standing::Draining), Err(Denied::Unknown));

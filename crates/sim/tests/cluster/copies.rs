@@ -142,6 +142,14 @@ impl Scene {
         self.cluster.fsck(&Options { quick, ..Options::default() }).await.unwrap().problems
     }
 
+    /// The trio is back at three copies, of all but the file's chunk.
+    async fn expect_loss_until_the_file_is_deleted(&self) {
+        self.cluster.until(has_three_copies).await;
+        assert_eq!(self.safety_after(60).await, Safety::Lost);
+        self.mount.remove(ROOT, &name("f"), false).await.unwrap();
+        self.cluster.until(|status| status.safety == Safety::Safe).await;
+    }
+
     /// As soon as the status is safe, the chunk must be on three disks.
     async fn await_safe(&self) {
         self.cluster.until(|status| status.safety == Safety::Safe).await;
@@ -151,6 +159,11 @@ impl Scene {
         let fresh = self.cluster.mount(self.cluster.add(None));
         assert!(fresh.get(self.ino).await.unwrap() == big(1));
     }
+}
+
+/// What `Safe` asks for, but for the chunks that have been written off.
+pub fn has_three_copies(status: &Status) -> bool {
+    status.trios_by_copies[..3] == [0; 3] && status.groups_by_voters[..5] == [0; 5]
 }
 
 pub fn segments(cluster: &Cluster, node: NodeId) -> Vec<String> {
@@ -248,9 +261,11 @@ fn after_a_write_off_the_members_count_once_they_have_compared_and_a_dead_holder
         cluster.world.sleep(3 * MINUTE).await;
         scene.drop_packets(ListChunks::METHOD);
         cluster.ask(WriteOff { trios: cluster.status().await.stranded_trios }).await;
-        assert_eq!(scene.safety_after(10).await, Safety::AtRisk);
+        assert_eq!(scene.safety_after(10).await, Safety::Lost);
+        assert!(!has_three_copies(&cluster.status().await));
         cluster.world.clear_filter();
-        cluster.until(|status| status.safety == Safety::Safe).await;
+        cluster.until(has_three_copies).await;
+        assert_eq!(scene.safety_after(60).await, Safety::Lost);
         assert!(matches!(scene.problems(false).await[..], [Problem::LostData { .. }]));
         cluster.start(dead[0]);
         cluster.heal_and_check(MINUTE).await.unwrap();
@@ -266,7 +281,7 @@ fn after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over() 
         scene.holders.into_iter().for_each(|node| cluster.world.kill(node));
         cluster.world.sleep(3 * MINUTE).await;
         cluster.ask(WriteOff { trios: cluster.status().await.stranded_trios }).await;
-        cluster.until(|status| status.safety == Safety::Safe).await;
+        cluster.until(has_three_copies).await;
         assert!(is_needed().await);
 
         // A new leader of the council knows of the write-off too.
@@ -279,6 +294,7 @@ fn after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over() 
         cluster.until(|status| !status.nodes[back.0 as usize].info.silent).await;
         for _ in 0..120 {
             assert_ne!(scene.safety_after(1).await, Safety::Safe);
+            assert!(!has_three_copies(&cluster.status().await));
         }
         assert!(is_needed().await);
 
@@ -542,7 +558,10 @@ fn a_chunk_that_only_absent_nodes_have_is_waited_for_until_there_is_a_way_out() 
                     return scene.await_safe().await;
                 }
                 "deletion" => scene.mount.remove(ROOT, &name("f"), false).await.unwrap(),
-                _ => cluster.ask(WriteOff { trios }).await,
+                _ => {
+                    cluster.ask(WriteOff { trios }).await;
+                    return scene.expect_loss_until_the_file_is_deleted().await;
+                }
             }
             cluster.until(|status| status.safety == Safety::Safe).await;
         });
@@ -563,7 +582,7 @@ fn unmounted_disks_stay_needed_while_the_holder_that_is_left_lacks_a_chunk() {
             assert!(!problems.iter().any(|it| matches!(it, Problem::LostData { .. })));
             if is_written_off {
                 cluster.ask(WriteOffDisks { nodes: away.into() }).await;
-                return cluster.until(|status| status.safety == Safety::Safe).await;
+                return scene.expect_loss_until_the_file_is_deleted().await;
             }
             for (node, disk) in &disks {
                 cluster.world.kill(*node);
@@ -860,12 +879,13 @@ fn an_old_disk_that_is_put_back_after_a_write_off_is_one_copy_until_it_has_share
         scene.start_empty(away);
         cluster.world.sleep(3 * SECOND).await;
         cluster.ask(WriteOffDisks { nodes: away.into() }).await;
-        cluster.until(|status| status.safety == Safety::Safe && status.steady).await;
+        cluster.until(|status| has_three_copies(status) && status.steady).await;
         scene.drop_packets(ReadBlocks::METHOD);
         scene.put_back(&[(back, disk)]);
         cluster.world.sleep(3 * SECOND).await;
         for _ in 0..20 {
-            assert_eq!(scene.safety_after(1).await, Safety::AtRisk);
+            assert_eq!(scene.safety_after(1).await, Safety::Lost);
+            assert_eq!(cluster.status().await.trios_by_copies[..2], [0, 1]);
         }
         cluster.world.clear_filter();
         // The periodic comparison of lists would take minutes.

@@ -258,9 +258,11 @@ fn when_a_whole_trio_is_lost_only_its_files_fail_and_the_cluster_can_move_on() {
         let status = cluster.status().await;
         assert!(doomed.iter().all(|it| status.nodes[it.0 as usize].holds_nothing()));
         // The new members count once they have compared lists and reported that.
-        assert_eq!(status.safety, Safety::AtRisk);
+        assert_eq!((status.trios_by_copies[0], status.trios_by_copies[1] > 0), (0, true));
         world.sleep(SECOND).await;
-        assert_eq!(cluster.status().await.safety, Safety::Safe);
+        assert!(crate::copies::has_three_copies(&cluster.status().await));
+        world.sleep(10 * SECOND).await;
+        assert_eq!(cluster.status().await.safety, Safety::Lost);
         let mut lost = 0;
         for (number, ino) in files.into_iter().enumerate() {
             match writer.get(ino).await {

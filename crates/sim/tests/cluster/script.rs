@@ -75,7 +75,7 @@ fn perform(seed: u64, script: impl AsyncFn(&Stage)) -> Vec<(NodeId, String)> {
 }
 
 /// `BATON_SEED_OFFSET` gives scripts other histories, as any change to a message's size does.
-fn seed_offset() -> u64 {
+pub fn seed_offset() -> u64 {
     let parse = |text: String| text.parse().expect("BATON_SEED_OFFSET is a number");
     std::env::var("BATON_SEED_OFFSET").map_or(0, parse)
 }

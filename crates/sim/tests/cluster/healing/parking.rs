@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_council::park;
+use baton_council::{margin::Margin, park};
 use baton_wire::{admin::Park, map::Parking};
 
 use super::*;
@@ -62,7 +62,10 @@ fn parked_nodes_are_off_for_long_with_no_copying_and_come_back_through_a_blackou
         farm.stop_when_ready(&nodes).await;
         farm.world.sleep(90 * SECOND).await;
         let status = farm.status().await;
-        assert_eq!(status.trios_by_copies, park::trios_by_copies(&farm.map().await, &nodes));
+        assert_eq!(
+            status.trios_by_copies,
+            Margin::by_map(&farm.map().await, &nodes).trios_by_copies
+        );
         assert_eq!((status.trios_by_copies[0], status.groups_by_voters[5]), (0, 17));
         farm.read_all().await;
 
