@@ -54,6 +54,11 @@ impl Stack {
         self.0.contains(" chown_common")
     }
 
+    /// Whether the NFS server is opening a file for a client. That function is called through a table, so it exists.
+    pub fn is_in_nfs_open(&self) -> bool {
+        self.0.contains(" nfsd4_open+")
+    }
+
     pub fn is_in_unlink(&self) -> bool {
         self.0.contains("unlink") && !self.0.contains(" ovl_")
     }

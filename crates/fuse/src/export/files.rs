@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use baton_client::{Access, Handle};
+use baton_client::{Access, Handle, Piece};
 use baton_fuse_coherence::OpenFlags;
 use baton_fuse_proto::{
     abi::{self, flag},
@@ -28,8 +28,9 @@ use super::{
     server::{LATER, Server, later_or},
 };
 use crate::ops::{
-    Result,
+    Intent, Result,
     holes::sought,
+    intent,
     rights::{Act, Rights},
 };
 
@@ -49,7 +50,7 @@ pub struct Files {
 }
 
 fn flags_of(open: &Open) -> OpenFlags {
-    OpenFlags::new(open.flags as u32, 0)
+    OpenFlags::new(open.flags, 0)
 }
 
 /// Each write is committed before it is answered.
@@ -75,8 +76,13 @@ impl Server {
         let is_nfsd = self.admit_opener(request)?;
         // A handover can drop this request at any await, so it must have no handle of the client's by then.
         let attr = self.client.stat_for_read(ino).await?;
+        self.refuse_removed(request, &attr).await?;
         self.pages.note_open(&attr);
-        self.refresh(request, &attr).await?;
+        match !is_nfsd && flags.writes() {
+            // An append takes its offset from the kernel's size.
+            true => self.catch_up(request).await?,
+            false => self.refresh(request, &attr).await?,
+        }
         let (_, handle) = self.client.open(ino, access(flags)).await?;
         self.answer(request, &self.adopt(ino, handle, args.flags, is_nfsd).await?)
     }
@@ -124,7 +130,8 @@ impl Server {
         is_nfsd: bool,
     ) -> Result<abi::OpenOut> {
         let is_guarded = self.may_be_locked(ino).into();
-        let open = Open { ino: ino.0, handle: handle.0, flags: flags.into(), is_guarded };
+        let open =
+            Open { ino: ino.0, handle: handle.0, flags, is_nfsds: is_nfsd.into(), is_guarded };
         let Ok(at) = self.ledger.handles.add(open) else {
             self.client.release(handle).await;
             return Err(Errno::NOMEM);
@@ -171,12 +178,15 @@ impl Server {
         let handle = self.client_handle(io.handle).await?;
         let parts = self.client.read(handle, io.offset, io.size).await?;
         let len = parts.iter().map(|it| it.len() as u64).sum::<u64>();
-        // The kernel would fill the rest with zeros, and might keep its size. The next try brings it the new one.
+        // The kernel would fill the rest with zeros, and might keep its size. It gets the new one for the next try,
+        // which it can only once it has unlocked the pages.
         if len < io.size.into()
             && self.pages.may_reach_beyond(request.ino, io.offset + len)
             && nfsd::may_be_thread(request.pid)
         {
-            return Err(LATER);
+            self.device.fail(request.unique, LATER);
+            let _or_after_the_next_try = self.catch_up(request).await;
+            return Ok(());
         }
         self.device.reply_in_parts(request.unique, &parts);
         Ok(())
@@ -185,13 +195,43 @@ impl Server {
     pub(super) async fn write(&self, request: &Request, io: &abi::IoIn, data: Bytes) -> Result {
         let handle =
             self.handle_to_write(io.handle, io.io_flags & flag::WRITE_KILL_SUIDGID != 0).await?;
-        match io.flags as i32 & libc::O_APPEND {
-            0 => self.client.write(handle, io.offset, data).await?,
-            _ => self.client.append(handle, data).await.map(drop)?,
-        }
+        self.place(request, io, handle, data).await?;
         // The NFS server may not close the file for a long while.
         self.client.sync_own(handle).await?;
+        self.pages.note_growth(request.ino, io.offset + u64::from(io.size));
         self.answer(request, &abi::SizeOut { size: io.size, padding: 0 })
+    }
+
+    /// A request has its descriptor's flags and not the call's, and an append has the kernel's size for its offset.
+    async fn place(
+        &self,
+        request: &Request,
+        io: &abi::IoIn,
+        handle: Handle,
+        data: Bytes,
+    ) -> Result {
+        let (ino, by_descriptor) = (request.ino, io.flags as i32 & libc::O_APPEND != 0);
+        let intent = match self.ledger.handles.get(io.handle).is_some_and(|it| it.is_nfsds == 1) {
+            true if !by_descriptor => Intent::Offset,
+            _ => intent(self.host(), &self.lookers, request, io.offset, by_descriptor).await.0,
+        };
+        let may_be_append = self.pages.may_end_at(ino, io.offset);
+        match (intent, may_be_append) {
+            (Intent::Offset, _) | (Intent::Either, false) => {
+                return self.client.write(handle, io.offset, data).await;
+            }
+            (Intent::End, _) | (Intent::ProbablyEnd, true) => {
+                return self.client.append(handle, data).await.map(drop);
+            }
+            // Only at the file's true end are both served.
+            (Intent::Either, true) | (Intent::ProbablyEnd, false) => {}
+        }
+        let piece = Piece { at: Some(io.offset), is_last: true };
+        if self.client.append_piece(handle, data, piece).await?.is_none() {
+            tracing::warn!(%ino, "ESTALE: cannot tell whether a write is an append");
+            return Err(Errno::STALE);
+        }
+        Ok(())
     }
 
     async fn handle_to_write(&self, at: u64, is_unprivileged: bool) -> Result<Handle> {
@@ -211,6 +251,9 @@ impl Server {
             self.client.grow(handle, args.offset, end).await?;
         }
         self.client.sync_own(handle).await?;
+        if grows {
+            self.pages.note_growth(request.ino, end);
+        }
         self.answer(request, &())
     }
 
@@ -239,6 +282,12 @@ impl Server {
     pub(super) async fn release(&self, request: &Request, at: u64) -> Result {
         if let Some(open) = self.ledger.handles.remove(at) {
             self.files.handles.borrow_mut().remove(&(request.ino, at));
+            // The server locks and unlocks through any of a file's handles. It ends an owner's locks with a `FLUSH`.
+            let is_heir =
+                |it: &Open| open.is_nfsds == 1 && it.is_nfsds == 1 && !self.has_failed(it);
+            if let Some((_, heir)) = self.handles_of(request.ino).iter().find(|it| is_heir(&it.1)) {
+                self.client.move_locks(Handle(open.handle), Handle(heir.handle));
+            }
             self.client.release(Handle(open.handle)).await;
             self.review_guards(request.ino);
         }
@@ -261,7 +310,11 @@ impl Server {
         let locking = async {
             let handle = self.client_handle(args.handle).await?;
             self.review_guards(request.ino);
-            self.client.lock(handle, lock, wait, interrupted.map(drop)).await
+            let accept = async || match lock.mode {
+                LockMode::Unlock => Ok(()),
+                _ => self.catch_up(request).await,
+            };
+            self.client.lock_and(handle, lock, wait, interrupted.map(drop), accept).await
         };
         let outcome = locking.await;
         self.files.lockers.borrow_mut().remove(&request.unique);
@@ -292,6 +345,10 @@ impl Server {
 
     fn may_be_locked(&self, ino: Ino) -> bool {
         self.client.has_locks(ino) || self.files.lockers.borrow().values().any(|it| it.0 == ino)
+    }
+
+    pub(super) fn is_open_in_nfsd(&self, ino: Ino) -> bool {
+        self.handles_of(ino).iter().any(|(_, it)| it.is_nfsds == 1)
     }
 
     fn handles_of(&self, ino: Ino) -> Vec<(u64, Open)> {

@@ -32,7 +32,9 @@ pub struct Open {
     /// The client's, or 0 if that has gone with a crash.
     pub handle: u64,
     /// As for `open`.
-    pub flags: u64,
+    pub flags: u32,
+    /// 1 if the NFS server has opened it.
+    pub is_nfsds: u32,
     /// 1 while the file may be locked here. If the session ends then, the handle fails for good.
     pub is_guarded: u64,
 }

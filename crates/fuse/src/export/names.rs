@@ -7,7 +7,7 @@ use baton_fuse_proto::{
     abi, convert,
     request::{Node, Request},
 };
-use baton_fuse_sys::stack::Stack;
+use baton_fuse_sys::{nfsd, stack::Stack};
 use baton_host::Map;
 use baton_wire::{
     Errno, Ino,
@@ -123,16 +123,35 @@ impl Server {
             return self.client_handle(args.handle).await.map(drop);
         }
         self.scope.check(&attr).await?;
+        self.refuse_removed(request, &attr).await?;
         self.refresh(request, &attr).await?;
         self.answer_with_attr(request, &attr)
     }
 
+    /// A client uses a cached name's handle without asking, and looks the name up again only after `ESTALE`.
+    /// Whoever has the file open may go on. That includes its `CLOSE`, which begins with a `GETATTR`.
+    pub(super) async fn refuse_removed(&self, request: &Request, attr: &Attr) -> Result {
+        if attr.nlink > 0 || !nfsd::may_be_thread(request.pid) {
+            return Ok(());
+        }
+        // The server shares an open file among clients, so of a second `OPEN` we see only the check of permissions.
+        let stack = Box::pin(Stack::of_caller(self.host(), request.pid)).await;
+        match self.is_open_in_nfsd(attr.ino) && stack.is_some_and(|it| !it.is_in_nfs_open()) {
+            true => Ok(()),
+            false => Err(Errno::STALE),
+        }
+    }
+
     fn answer_with_attr(&self, request: &Request, attr: &Attr) -> Result {
+        self.pages.note_size(attr);
         self.answer(request, &convert::attr_out(convert::attr(attr), Duration::ZERO))
     }
 
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
         let (ino, mut set) = (request.ino, convert::set_attr(args));
+        if nfsd::may_be_thread(request.pid) {
+            self.refuse_removed(request, &self.client.stat(ino).await?).await?;
+        }
         if set.size.is_none() {
             self.scope.check_ino(ino).await?;
             if set.mtime.is_some() && self.client.stat(ino).await?.kind == Kind::File {
@@ -167,6 +186,7 @@ impl Server {
     pub(super) async fn link(&self, request: &Request, ino: Ino, name: &Name) -> Result {
         let link = || self.client.link(ino, request.ino, name);
         let attr = self.if_allowed(request, &[Act::AddName(request.ino)], link).await?;
+        self.pages.note_size(&attr);
         self.answer(request, &self.scope.entry(&attr))
     }
 

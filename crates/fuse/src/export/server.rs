@@ -17,7 +17,7 @@ use baton_fuse_proto::{
     convert,
     request::{self, Node, Op, Request},
 };
-use baton_fuse_sys::{connection::Connection, device::Device, nfsd};
+use baton_fuse_sys::{connection::Connection, device::Device, nfsd, pool::Pool};
 use baton_host::{Host, Time};
 use baton_wire::{
     Errno, Ino, SessionId,
@@ -109,6 +109,7 @@ pub struct Server {
     pub files: Files,
     pub names: Names,
     pub pages: Pages,
+    pub lookers: Pool,
     /// The one in which the last change was begun.
     pub session: Cell<Option<SessionId>>,
     backlog_ends: Cell<Time>,
@@ -132,6 +133,7 @@ impl Server {
             activity: meter::publish(&client, waits.clone()),
             waits,
             client,
+            lookers: Pool::new("fuse-look", device.clone()),
             device,
             scope,
             ledger,

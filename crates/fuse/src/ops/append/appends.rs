@@ -23,8 +23,10 @@ use baton_fuse_sys::{
     device::Device,
     init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
     look::Subject,
+    pool::Pool,
     witness::Appends,
 };
+use baton_host::Host;
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
 
@@ -66,7 +68,7 @@ impl Sequel {
 }
 
 /// Where the caller wants its bytes.
-enum Intent {
+pub enum Intent {
     Offset,
     End,
     Either,
@@ -154,7 +156,8 @@ impl Filesystem {
         {
             return Ok(None);
         }
-        let (intent, length) = self.intent(request, args.offset, by_descriptor).await;
+        let (intent, length) =
+            intent(self.host(), &self.lookers, request, args.offset, by_descriptor).await;
         self.caches.note_use(ino, matches!(intent, Intent::End));
         let is_whole = length == Some(Length::Bytes(args.size.into()));
         let follows = sequel.filter(|_| !is_whole).map(|sequel| sequel.at);
@@ -229,31 +232,6 @@ impl Filesystem {
         self.client.end_call(ino);
     }
 
-    async fn intent(
-        &self,
-        request: &Request,
-        offset: u64,
-        by_descriptor: bool,
-    ) -> (Intent, Option<Length>) {
-        let (thread, ino) = (request.pid, request.ino);
-        let call = Call::of(self.host(), thread).await;
-        if let Some(write) = call.and_then(Call::as_write) {
-            let intent = if write.appends(by_descriptor) { Intent::End } else { Intent::Offset };
-            return (intent, Some(write.length));
-        }
-        let unique = request.unique;
-        if let Some(Some(appends)) = self.lookers.run(move |it| is_append(it, unique)).await {
-            return (if appends { Intent::End } else { Intent::Offset }, None);
-        }
-        let look = |batch| move |_: &_| intent_of(batch, thread, (ino, offset), by_descriptor);
-        if let Some(batch) = call.and_then(Call::as_batch)
-            && let Some(intent) = self.lookers.run(look(batch)).await.flatten()
-        {
-            return (intent, None);
-        }
-        (if by_descriptor { Intent::ProbablyEnd } else { Intent::Either }, None)
-    }
-
     /// Tells the kernel where the file ends now, so that the same call will work next time. Most
     /// runtimes make it again by themselves after `EINTR`.
     async fn refuse<T>(self: &Rc<Self>, ino: Ino, is_direct: bool, error: Errno) -> Result<T> {
@@ -322,6 +300,33 @@ impl Filesystem {
         args.io_flags & flag::WRITE_CACHE == 0
             && sequel.is_some_and(|it| (it.handle, it.offset) == (args.handle, args.offset))
     }
+}
+
+/// Also gives the call's length, if that shows.
+pub async fn intent(
+    host: &Host,
+    lookers: &Pool,
+    request: &Request,
+    offset: u64,
+    by_descriptor: bool,
+) -> (Intent, Option<Length>) {
+    let (thread, ino) = (request.pid, request.ino);
+    let call = Call::of(host, thread).await;
+    if let Some(write) = call.and_then(Call::as_write) {
+        let intent = if write.appends(by_descriptor) { Intent::End } else { Intent::Offset };
+        return (intent, Some(write.length));
+    }
+    let unique = request.unique;
+    if let Some(Some(appends)) = lookers.run(move |it| is_append(it, unique)).await {
+        return (if appends { Intent::End } else { Intent::Offset }, None);
+    }
+    let look = |batch| move |_: &_| intent_of(batch, thread, (ino, offset), by_descriptor);
+    if let Some(batch) = call.and_then(Call::as_batch)
+        && let Some(intent) = lookers.run(look(batch)).await.flatten()
+    {
+        return (intent, None);
+    }
+    (if by_descriptor { Intent::ProbablyEnd } else { Intent::Either }, None)
 }
 
 /// `None` if eBPF cannot tell.
