@@ -11,12 +11,17 @@ mount_version 4.2
 # It prints what became of each step, and keeps its descriptor in between.
 cat >/srv/steps.py <<'PYTHON'
 import errno, fcntl, os, sys
-fd = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+fd = os.open(sys.argv[1], sum(getattr(os, "O_" + it) for it in sys.argv[2:] or ["RDWR", "CREAT"]))
 steps = {
     "lock": lambda: fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB),
     "await": lambda: fcntl.lockf(fd, fcntl.LOCK_EX),
     "unlock": lambda: fcntl.lockf(fd, fcntl.LOCK_UN),
-    "read": lambda: os.pread(fd, 99, 0).decode(),
+    "share": lambda: fcntl.lockf(fd, fcntl.LOCK_SH),
+    "unlock-first": lambda: fcntl.lockf(fd, fcntl.LOCK_UN, 1),
+    "read": lambda at=0: os.pread(fd, 99, int(at)).decode(),
+    "forget": lambda: os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED),
+    "truncate": lambda: os.ftruncate(fd, 0),
+    "close": lambda: os.close(fd),
     "save": lambda text: (os.pwrite(fd, text.encode(), 0), os.fsync(fd))[1],
 }
 for line in sys.stdin:
@@ -27,11 +32,11 @@ for line in sys.stdin:
         print(errno.errorcode[error.errno], flush=True)
 PYTHON
 declare -A to from
-# start NAME FILE, and then: step NAME 'STEP' EXPECTED
+# start NAME FILE [FLAG...], and then: step NAME 'STEP' EXPECTED
 start() {
   local input output
   mkfifo "/run/$1".{in,out}
-  python3 -S /srv/steps.py "$2" <"/run/$1.in" >"/run/$1.out" &
+  python3 -S /srv/steps.py "${@:2}" <"/run/$1.in" >"/run/$1.out" &
   exec {input}>"/run/$1.in" {output}<"/run/$1.out"
   to[$1]=$input from[$1]=$output
 }

@@ -110,7 +110,7 @@ impl Client {
         (self.0.host.now() < end).then_some(end)
     }
 
-    pub(crate) fn session_id(&self) -> Option<SessionId> {
+    pub fn session_id(&self) -> Option<SessionId> {
         self.0.session.borrow().id
     }
 

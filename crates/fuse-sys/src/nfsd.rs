@@ -1,19 +1,37 @@
 //! What a gateway must know of the kernel's NFS server, and change in it. That server takes itself for the only
 //! way into the file system that it exports.
 
-use std::{cell::Cell, fs, io, path::Path, time::SystemTime};
+use std::{
+    cell::Cell,
+    fs, io,
+    path::Path,
+    process::{Child, Command, Stdio},
+    time::SystemTime,
+};
 
 use baton_fuse_proto::request::UNKNOWN_THREAD;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::caller;
+use crate::{caller, stack, threads};
 
 const MODULE: &str = "/sys/module/nfsd";
+const THREADS: &str = "/proc/fs/nfsd/threads";
 const CLIENTS: &str = "/proc/fs/nfsd/clients";
 /// Version 4 takes reclaims during either.
 const GRACE_PERIODS: [&str; 2] = ["/proc/fs/nfsd/v4_end_grace", "/proc/fs/lockd/nlm_end_grace"];
 const LEASES: &str = "/proc/sys/fs/leases-enable";
 const EXPORT_CACHES: [&str; 2] = ["/proc/net/rpc/nfsd.fh/flush", "/proc/net/rpc/nfsd.export/flush"];
+const PF_KTHREAD: u32 = 0x20_0000;
+/// `$1` is [`THREADS`]. The server forgets its addresses and ports as it stops, and `rpc.nfsd` takes them from `/etc/nfs.conf`.
+const RESTART: &str = r#"
+    PATH=$PATH:/usr/sbin:/sbin
+    threads=$(cat "$1") || exit
+    [ "$threads" != 0 ] || exit 0
+    command -v rpc.nfsd >/dev/null || { echo 'there is no rpc.nfsd' >&2; exit 1; }
+    echo 0 >"$1" || exit
+    for try in 1 2 3 4 5 6 7 8 9 10; do rpc.nfsd "$threads" && exit; sleep 1; done
+    exit 1
+"#;
 
 /// Most machines have no such server, and every `open` asks. So the answer is kept for the rest of the second.
 fn is_loaded() -> bool {
@@ -25,20 +43,61 @@ fn is_loaded() -> bool {
     ABSENT_AT.get().is_none()
 }
 
-/// Any program can take the name, but only the kernel's threads have the second process for a parent.
-fn has_marks(thread: u32) -> bool {
-    caller::name_begins_with(thread, "nfsd\0")
-        && caller::read(thread, "status").is_some_and(|it| it.contains("\nPPid:\t2\n"))
+fn is_kernel_thread(thread: u32) -> bool {
+    match threads::flags(thread) {
+        Some(flags) => flags & PF_KTHREAD != 0,
+        None => caller::read(thread, "status").is_some_and(|it| it.contains("\nPPid:\t2\n")),
+    }
 }
 
-/// It misses the first second after the server's module has been loaded.
+/// Any program can take the name. It misses the first second after the server's module has been loaded.
 pub fn is_thread(thread: u32) -> bool {
-    is_loaded() && has_marks(thread)
+    is_loaded() && caller::name_begins_with(thread, "nfsd\0") && is_kernel_thread(thread)
 }
 
-/// It misses none, and so counts any thread that our pid namespace does not have.
+/// It misses none. So it counts every thread of the kernel's, since the server starts others for copies, and any
+/// that our pid namespace does not have.
 pub fn may_be_thread(thread: u32) -> bool {
-    if thread == UNKNOWN_THREAD { Path::new(MODULE).exists() } else { has_marks(thread) }
+    (thread == UNKNOWN_THREAD || is_kernel_thread(thread)) && may_exist()
+}
+
+pub fn may_exist() -> bool {
+    Path::new(MODULE).exists()
+}
+
+/// Whether its control files are there. Whoever starts the server mounts them.
+pub fn is_within_reach() -> bool {
+    Path::new(THREADS).exists()
+}
+
+/// If the server is running, stops it and starts it again. The stop waits for its threads and copies to end, closes its
+/// connections and files, and forgets its clients. So the mount must be served meanwhile.
+///
+/// It takes a process: a thread that waited for the mount would keep a killed daemon from ending, and a server that
+/// has been stopped must be started whatever becomes of the daemon.
+pub fn restart() -> io::Result<Child> {
+    Command::new("/bin/sh")
+        .args(["-c", RESTART, "restart-nfsd", THREADS])
+        .stdin(Stdio::null())
+        .spawn()
+}
+
+/// The kernel's threads whose names begin so.
+pub fn kernel_threads(name: &str) -> Vec<u32> {
+    let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let ids = processes.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    ids.filter(|it| caller::name_begins_with(*it, name) && is_kernel_thread(*it)).collect()
+}
+
+/// Whether the thread has ended, or is seen asleep in no function that has one of these in its name.
+pub fn is_outside(thread: u32, functions: &[&str]) -> bool {
+    // One that has run meanwhile shows nothing, or only a part.
+    let look = || {
+        let seen = caller::read(thread, "stack").filter(|it| !it.is_empty())?;
+        let is_sure = stack::state(thread)? != 'R' && caller::read(thread, "stack")? == seen;
+        Some(is_sure && !functions.iter().any(|it| seen.contains(it)))
+    };
+    look().unwrap_or_else(|| stack::has_ended(thread))
 }
 
 /// Whether clients may be reclaiming the locks that they had before the server's restart.

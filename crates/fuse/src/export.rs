@@ -5,9 +5,11 @@
 //! from the kernel, and the end of a daemon or of its lease loses nothing but locks.
 //!
 //! - `server` begins each request, and decides which errors a client is to wait out.
+//! - `fence` keeps what the NFS server got in one session out of the next.
 //! - `names` and `files` answer them, `scope` keeps them inside the exported directory, and `pages` drops old pages.
 //! - `ledger` is what the next daemon needs to go on with the same mount, and `keeper` the process that keeps both for it.
 
+mod fence;
 mod files;
 mod keeper;
 mod ledger;
@@ -102,12 +104,16 @@ pub(crate) async fn serve(
     let server = Server::new(client.clone(), connection.device(), scope, ledger, keeper);
     match is_inherited {
         true => server.take_over()?,
-        false => server.session.set(client.session().await.ok()),
+        // Then no server has been started, and none is to be restarted.
+        false if !nfsd::is_within_reach() => server.fence.session.set(client.session().await.ok()),
+        false => {}
     }
     tracing::info!(mountpoint = %mountpoint.display(), directory = %export.directory.display(), is_inherited, "exporting");
     (options.on_mounted)();
 
     let _tending = host.spawn_owned(server.clone().tend(kept));
+    let _fencing = host.spawn_owned(server.clone().restart_nfsd_in_each_session());
+    let _reviewing = host.spawn_owned(server.clone().find_threads_past_grace());
     let is_stopping = announce_stops(&client);
     loop {
         match race(server.run(&mut connection), next(&mut orders)).await {
@@ -189,7 +195,7 @@ async fn hand_over(server: &Server) -> io::Result<()> {
         io::Error::other(format!("after {HANDOVER_LIMIT:?}, changes are still under way"))
     })?;
     server.keeper.await_successor()?;
-    let (session, requests) = (server.session.get(), server.unanswered());
+    let (session, requests) = (server.fence.session.get(), server.unanswered());
     let handover = Handover { client: client.hand_over(), session, requests };
     server.ledger.leave(host.level().get(), &handover)
 }

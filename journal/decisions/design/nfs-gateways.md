@@ -56,7 +56,9 @@ They ran once, in a guest with Linux 6.1, from outside the repository.
 | pynfs 4.1: opens, lookups, renames, handles, sparse files and extended attributes | 83 of 84 pass. The other wants pNFS. Its tests of courtesy did not end in ten minutes, and were left out. |
 | `baton check record`, 4.2 with `noac,lookupcache=none`, beside a usual mount, through a reload and a crash | Locks, attributes, listings and saved files are kept. Unlocked appends are lost, as NFS places them itself. The breaches that were shown for names are `RENAME_NOREPLACE`, which NFS lacks, and those for reads began before the writer's `close` had returned. |
 
-## Where a timer stands in for a proof
+## Where a timer stood in for a proof
+
+[Both have been replaced](fencing-the-nfs-server.md) in 0.4.1.
 
 - After a lost lease, old writes may be queued in the server or its sockets, and nothing tells them from new ones. Changes are turned away for 2 s from the first that comes in the new session.
 - `v4_end_grace` shows the end of the grace period before the server stops taking reclaims. The first lock after it is held for 1 s, and then sent back.

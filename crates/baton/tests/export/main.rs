@@ -8,7 +8,7 @@ mod handles;
 use std::{
     ffi::CString,
     fs::{self, File},
-    io,
+    io::{self, IoSlice},
     os::{
         fd::{AsRawFd, FromRawFd},
         unix::{ffi::OsStrExt, fs::FileExt},
@@ -17,7 +17,10 @@ use std::{
 };
 
 use common::{Cluster, REFUSED};
-use rustix::fs::{FlockOperation, flock};
+use rustix::{
+    fs::{FlockOperation, flock},
+    io::{ReadWriteFlags, pwritev2},
+};
 
 const FARM: usize = 0;
 const GATEWAY: usize = 5;
@@ -138,6 +141,26 @@ fn a_rewrite_shows_though_it_keeps_the_size_and_time() {
     cluster.dev("reload", &["5"]);
     rewrite("six");
     assert_eq!(&cached(), b"six");
+    rewrite("ten");
+    assert!(try_lock(&reader));
+    // SAFETY: as above.
+    assert_eq!(&unsafe { page.read_volatile() }, b"ten");
+}
+
+#[test]
+fn an_append_by_a_flag_of_the_call_overwrites_nothing() {
+    let cluster = cluster_exporting(&["/"]);
+    let log = open_to_write(&cluster.mount(GATEWAY).join("log"));
+    for _ in 0..3 {
+        cluster.sh("printf farm, >>mnt/0/log");
+        pwritev2(&log, &[IoSlice::new(b"here,")], 0, ReadWriteFlags::APPEND).unwrap();
+    }
+    assert_eq!(cluster.sh("cat mnt/0/log"), "farm,here,".repeat(3));
+    // A plain write at the kernel's end stays where it is.
+    let end = log.metadata().unwrap().len();
+    cluster.sh("printf farm, >>mnt/0/log");
+    log.write_all_at(b"F", end).unwrap();
+    assert_eq!(cluster.sh("tail -c 10 mnt/0/log"), "here,Farm,");
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeSet,
-    time::Duration,
 };
 
 use baton_client::{Access, Handle, Piece};
@@ -34,9 +33,6 @@ use crate::ops::{
     rights::{Act, Rights},
 };
 
-/// The NFS server shows the end of its grace period a moment before it stops taking reclaims.
-const GRACE_LINGERS: Duration = Duration::from_secs(1);
-
 type Interrupt = oneshot::Sender<()>;
 
 #[derive(Default)]
@@ -45,8 +41,8 @@ pub struct Files {
     handles: RefCell<BTreeSet<(Ino, u64)>>,
     /// The lock requests that are under way, by their unique numbers.
     lockers: RefCell<Map<u64, (Ino, Option<Interrupt>)>>,
-    /// The NFS server has opened a file during its grace period, so it may have a lock to reclaim.
-    expects_reclaims: Cell<bool>,
+    /// How many have been granted, and wait for the keeper. A successor can make them again.
+    pub granted_locks: Cell<usize>,
 }
 
 fn flags_of(open: &Open) -> OpenFlags {
@@ -62,7 +58,6 @@ impl Server {
     /// The client's handles have come too if the last daemon `has_handed_over`.
     pub(super) fn inherit_files(&self, has_handed_over: bool) {
         self.pages.inherit(self.ledger.handles.all().iter().map(|(_, it)| Ino(it.ino)));
-        self.files.expects_reclaims.set(nfsd::is_in_grace());
         for (at, open) in self.ledger.handles.all() {
             self.files.handles.borrow_mut().insert((Ino(open.ino), at));
             if !has_handed_over {
@@ -109,7 +104,7 @@ impl Server {
         self.answer(request, &[self.scope.entry(&attr).as_bytes(), opened.as_bytes()].concat()[..])
     }
 
-    /// True for the NFS server, which grants a delegation, or takes a reclaim, only once it has the file open.
+    /// True for the NFS server, which grants a delegation only once it has the file open.
     fn admit_opener(&self, request: &Request) -> Result<bool> {
         let is_nfsd = nfsd::may_be_thread(request.pid);
         if is_nfsd {
@@ -117,7 +112,6 @@ impl Server {
                 tracing::error!(%error, "EIO: cannot set fs.leases-enable to 0, as NFS needs");
                 Errno::IO
             })?;
-            self.files.expects_reclaims.update(|it| it || nfsd::is_in_grace());
         }
         Ok(is_nfsd)
     }
@@ -303,38 +297,32 @@ impl Server {
     pub(super) async fn lock(&self, request: &Request, args: &abi::LockIn, wait: bool) -> Result {
         let lock = convert::lock(args)?;
         if lock.mode != LockMode::Unlock && nfsd::may_be_thread(request.pid) {
-            self.refuse_reclaims().await?;
+            self.refuse_reclaims(request)?;
         }
         let (interrupt, interrupted) = oneshot::channel();
         self.files.lockers.borrow_mut().insert(request.unique, (request.ino, Some(interrupt)));
         let locking = async {
             let handle = self.client_handle(args.handle).await?;
             self.review_guards(request.ino);
+            // What may fail for want of the cluster comes while the grant can be undone.
             let accept = async || match lock.mode {
                 LockMode::Unlock => Ok(()),
-                _ => self.catch_up(request).await,
+                _ => self.client.stat_for_read(request.ino).await.map(drop),
             };
             self.client.lock_and(handle, lock, wait, interrupted.map(drop), accept).await
         };
         let outcome = locking.await;
         self.files.lockers.borrow_mut().remove(&request.unique);
         self.review_guards(request.ino);
-        outcome.and_then(|()| self.answer(request, &()))
-    }
-
-    /// Another node may have had the lock since the NFS server's restart. A request does not say whether it is a
-    /// reclaim, but during a grace period the server lets through no other.
-    async fn refuse_reclaims(&self) -> Result {
-        if nfsd::is_in_grace() {
-            return Err(Errno::AGAIN);
+        outcome?;
+        if lock.mode != LockMode::Unlock {
+            // The keeper makes requests of its own, which are not read during a handover.
+            self.files.granted_locks.update(|it| it + 1);
+            let caught_up = self.catch_up(request).await;
+            self.files.granted_locks.update(|it| it - 1);
+            caught_up?;
         }
-        if self.files.expects_reclaims.get() {
-            // The period may have ended since the server looked. It will look again.
-            self.host().sleep(GRACE_LINGERS).await;
-            self.files.expects_reclaims.set(nfsd::is_in_grace());
-            return Err(LATER);
-        }
-        Ok(())
+        self.answer(request, &())
     }
 
     pub(super) fn interrupt(&self, unique: u64) -> Result {

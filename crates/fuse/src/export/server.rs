@@ -18,7 +18,7 @@ use baton_fuse_proto::{
     request::{self, Node, Op, Request},
 };
 use baton_fuse_sys::{connection::Connection, device::Device, nfsd, pool::Pool};
-use baton_host::{Host, Time};
+use baton_host::Host;
 use baton_wire::{
     Errno, Ino, SessionId,
     activity::{Activity, Cause},
@@ -27,6 +27,7 @@ use bytes::Bytes;
 use zerocopy::{Immutable, IntoBytes};
 
 use super::{
+    fence::Fence,
     files::Files,
     keeper::Keeper,
     ledger::{Ledger, Pending},
@@ -45,8 +46,6 @@ use crate::{
 
 /// The NFS server tells its client to try again. Any other error, while it looks a handle up, makes that stale.
 pub const LATER: Errno = Errno(libc::ETIMEDOUT);
-/// For how long changes are turned away once a session has ended. The NFS server empties its queues meanwhile.
-const BACKLOG_LASTS: Duration = Duration::from_secs(2);
 const TEND_EVERY: Duration = Duration::from_millis(500);
 /// The ledger is told of one request in so many.
 const NOTE_EVERY: u64 = 256;
@@ -110,9 +109,7 @@ pub struct Server {
     pub names: Names,
     pub pages: Pages,
     pub lookers: Pool,
-    /// The one in which the last change was begun.
-    pub session: Cell<Option<SessionId>>,
-    backlog_ends: Cell<Time>,
+    pub fence: Fence,
     /// By their places in the ledger. Those that a successor can take on have their messages.
     unfinished: RefCell<BTreeMap<u64, (Kind, Option<Bytes>)>>,
     begun: Cell<u64>,
@@ -141,8 +138,7 @@ impl Server {
             files: Files::default(),
             names: Names::default(),
             pages: Pages::default(),
-            session: Cell::default(),
-            backlog_ends: Cell::default(),
+            fence: Fence::default(),
             unfinished: RefCell::default(),
             begun: Cell::default(),
         })
@@ -159,7 +155,7 @@ impl Server {
         if let Some((level, handover)) = handover {
             self.host().level().learn(level);
             self.client.take_over(handover.client);
-            self.session.set(handover.session);
+            self.fence.session.set(handover.session);
             handover.requests.iter().for_each(|message| self.begin(message));
         } else {
             tracing::warn!("the last daemon has crashed: files that were locked now give EIO");
@@ -187,7 +183,8 @@ impl Server {
     /// Whether all that is under way can be left to a successor.
     pub fn is_at_rest(&self) -> bool {
         let unfinished = self.unfinished.borrow();
-        unfinished.values().filter(|it| it.0 != Kind::Look).count() == self.client.lock_waiters()
+        let locks = self.client.lock_waiters() + self.files.granted_locks.get();
+        unfinished.values().filter(|it| it.0 != Kind::Look).count() == locks
     }
 
     pub fn unanswered(&self) -> Vec<Bytes> {
@@ -219,7 +216,7 @@ impl Server {
             self.ledger.mount.update(0, |it| it.recent = request.unique);
         }
         let kind = kind_of(&op);
-        let can_be_left = kind == Kind::Look || matches!(op, Op::Lock { wait: true, .. });
+        let can_be_left = kind == Kind::Look || matches!(op, Op::Lock { .. });
         let mut serving = Box::pin(self.clone().serve(request, op, kind));
         // A task is polled again when it starts, and so learns its real waker.
         let mut begin = || serving.as_mut().poll(&mut Context::from_waker(Waker::noop()));
@@ -251,11 +248,24 @@ impl Server {
         let _waiting = work.map(|_| self.waits.begin_at(cause, Some(request.ino), began));
         let details = meter::details(&request, &op, false);
         let span = self.waits.ring.begin(meter::kind(&op), details, began);
-        let (sessions_ended, handle) = (self.client.sessions_ended(), handle_of(&op));
+        let sessions_ended = self.client.sessions_ended();
+        // The NFS server makes these only once, even as it stops.
+        let is_parting = matches!(
+            op,
+            Op::Flush(_)
+                | Op::Release { .. }
+                | Op::ReleaseDir { .. }
+                | Op::Forget(_)
+                | Op::Interrupt { .. }
+        );
         let needs_only_shards = matches!(op, Op::Lookup(_) | Op::GetAttr(_) | Op::ReadDir { .. });
         let serving = pin!(self.dispatch(&request, op));
         let outcome = match kind {
-            Kind::Look | Kind::State => serving.await,
+            _ if is_parting => serving.await,
+            Kind::Look | Kind::State => match self.check_fence(&request) {
+                Ok(()) => serving.await,
+                refused => refused,
+            },
             Kind::Write | Kind::Change => match self.admit(&request).await {
                 Ok(session) => {
                     let serving = pin!(self.client.on_behalf_of(Some(request.caller.uid), serving));
@@ -267,12 +277,9 @@ impl Server {
         if let Err(mut error) = outcome {
             let is_outage = needs_only_shards
                 || !self.client.is_renewing()
+                || self.is_fenced()
                 || self.client.sessions_ended() != sessions_ended;
-            if error == Errno::IO
-                && kind != Kind::Change
-                && is_outage
-                && !handle.is_some_and(|it| self.has_lost_locks(it))
-            {
+            if error == Errno::IO && kind != Kind::Change && is_outage {
                 error = later_or(&request, error);
             }
             self.activity.borrow_mut().failures += u64::from(error == Errno::IO);
@@ -287,19 +294,9 @@ impl Server {
     }
 
     /// Gives the session in which a change may be made.
-    ///
-    /// The shards refuse what an expired session sends. But older changes may still be queued in the NFS server, whose
-    /// clients have since made them, and later ones, through another gateway. A client that is still here sends its
-    /// change again.
     async fn admit(&self, request: &Request) -> Result<SessionId> {
         let session = self.client.session().await.map_err(|error| later_or(request, error))?;
-        if self.session.replace(Some(session)) != Some(session) {
-            self.backlog_ends.set(self.host().now() + BACKLOG_LASTS);
-        }
-        if self.host().now() < self.backlog_ends.get() && nfsd::may_be_thread(request.pid) {
-            return Err(LATER);
-        }
-        Ok(session)
+        self.check_fence(request).map(|()| session)
     }
 
     /// The futures of the rarer requests are boxed, to keep the common ones small.
@@ -374,17 +371,6 @@ impl Server {
 /// [`LATER`] for the NFS server. A program on the gateway would not try again.
 pub fn later_or(request: &Request, error: Errno) -> Errno {
     if nfsd::may_be_thread(request.pid) { LATER } else { error }
-}
-
-fn handle_of(op: &Op) -> Option<u64> {
-    match op {
-        Op::Read(io) | Op::Write(io, _) => Some(io.handle),
-        Op::Fallocate(args) => Some(args.handle),
-        Op::Seek(args) => Some(args.handle),
-        Op::Fsync { handle } => Some(*handle),
-        Op::TestLock(args) | Op::Lock { args, .. } => Some(args.handle),
-        _ => None,
-    }
 }
 
 impl Rights for Server {

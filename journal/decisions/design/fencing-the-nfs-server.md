@@ -1,0 +1,34 @@
+# Fencing the NFS server
+
+## The problem
+
+The shards refuse what an expired session sends. But the kernel's NFS server outlives a session, with calls in its sockets, threads and copies, and with its record of who has which lock.
+0.4.0 turned threads named `nfsd` away for 2 s, and failed the handles of locked files. A tester (a model) got past each: with a copy's thread (gateway-4), a write that waited 10 s (gateway-11), a truncation that has no handle (gateway-2), and another client's handle (gateway-3).
+
+## The choice
+
+The server is served only in the session in which the node has restarted it. Until then it is told to try again, for everything but closing files.
+By the source of Linux 6.1 and 6.12, writing 0 to `threads` returns only once every thread and copy has ended, every socket and file is closed, and every client is forgotten.
+Clients then send again what they still want. Their reclaims of locks are refused, as after any restart, so each client knows which of its programs has lost what.
+
+| Not chosen | Why |
+|---|---|
+| A mark on the inode while a handle that lost a lock is open | It ends gateway-2 and 3, but not 4 and 11. It fails every client of the file until all have closed it, which for one that is switched off takes a day. The restart makes it needless. |
+| Turning away each thread's first request | One call makes several requests, and a socket can hold any number of calls. |
+| Closing the server's connections | It needs `inet_diag`, and leaves the threads, copies and locks. |
+| `systemctl restart nfs-server` | It removes exports that were made by hand or by Pacemaker, and not every gateway has systemd. |
+| Starting the server by its control files | `portlist` does not show the addresses to which it was bound. |
+| Restarting from the keeper | After an upgrade the keeper is still the old release's. A process of its own also finishes if the daemon is killed. |
+
+## Reclaims, with no timer
+
+A lock is refused during a grace period, since only reclaims get through then. Two gaps were covered by a wait of 1 s. `nfsd4_end_grace` shows the end before it makes a call to `nfsdcld`, and stops taking reclaims only afterwards. And a thread may have passed its check and not yet asked us.
+
+Now a lock is taken only from a thread that is known to be past both. Once the end shows, the node waits until it has seen each thread that could be ending the period asleep elsewhere, and then each of the server's asleep outside `nfsd4_lock`. Others' locks are sent back meanwhile.
+
+## What it costs
+
+- After a crash, a lost lease or a new mount, version 4 opens and locks wait for a grace period, 15 s by the manual's setting. So do those of the machine's other exports.
+- The first lock after a reload or a restart is sent back once, for about 0.1 s.
+- A node in a pid namespace of its own cannot see the server's threads, and gives `ENOLCK`. One that cannot restart the server serves it no more, and logs why.
+- An admin who stops the server at the very moment of a restart may find it started again.
