@@ -21,6 +21,8 @@ use rustix::{
 use crate::record::{Attributes, Record};
 
 const XATTR_LIST_MAX: usize = 64 << 10;
+/// Mounts do not list these, and no other file system takes them.
+const OWN_ATTRIBUTES: &[u8] = b"system.baton.";
 const AS_DIRECTORY: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 const AS_IT_IS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 
@@ -167,10 +169,15 @@ pub fn dress(inode: &impl AsFd, kind: Kind, attributes: &Attributes) -> io::Resu
     }
     let mut has_others = true;
     for (name, value) in xattrs {
-        let set = || fs::setxattr(&path, &name[..], value, fs::XattrFlags::empty()).is_ok();
+        let is_set = (has_rights || !is_list(name))
+            && fs::setxattr(&path, &name[..], value, fs::XattrFlags::empty()).is_ok();
+        if !is_set {
+            // An old value would pass for the tree's.
+            let _ = fs::removexattr(&path, &name[..]);
+        }
         match is_list(name) {
-            true => has_rights = has_rights && set(),
-            false => has_others &= set(),
+            true => has_rights = is_set,
+            false => has_others &= is_set || name.starts_with(OWN_ATTRIBUTES),
         }
     }
     if kind != Kind::Symlink {
@@ -188,4 +195,21 @@ pub fn set_times(inode: &impl AsFd, attributes: &Attributes) -> io::Result<()> {
         last_modification: time(attributes.mtime),
     };
     Ok(fs::utimensat(CWD, path_of(inode), &times, AtFlags::empty())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attribute_whose_new_value_is_refused_does_not_keep_the_old_one() {
+        let file = tempfile::tempfile().unwrap();
+        // No file system takes more than 64 KiB.
+        for (len, is_there) in [(8, true), (70_000, false)] {
+            let xattrs = vec![("user.state".into(), vec![b'x'; len].into())];
+            dress(&file, Kind::File, &Attributes { mode: 0o600, xattrs, ..Attributes::default() })
+                .unwrap();
+            assert_eq!(fs::fgetxattr(&file, "user.state", &mut [0; 8][..]).is_ok(), is_there);
+        }
+    }
 }

@@ -16,12 +16,12 @@ use baton_wire::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    link::Link,
+    link::{Broken, Link},
     names::Owner,
     protocol::{self, Faults, Opened, Outcome, Pass, Request, Source, State},
     record::{Id, Listing, Record},
     restore::UNFINISHED,
-    send::{Progress, Sender},
+    send::{Progress, Sender, UNREADABLE},
 };
 
 pub struct Mirror<'a> {
@@ -71,21 +71,11 @@ impl Mirror<'_> {
                 (audits, has_audited) = (false, true);
                 opened = link.call(&Request::Open(Some(self.source.clone()))).await?;
             }
-            let (owner, map) = (Owner { id: opened.id, place }, self.map().await?);
-            let resumed = opened.state.pending.clone().filter(|it| stands(it, &map));
-            let is_resumed = resumed.is_some();
-            let pass = match resumed {
-                Some(pass) => {
-                    // Its own snapshot may be older than a restore.
-                    let (snapshot, _) = self.take_checked(owner, &opened).await?;
-                    self.ask(&DropSnapshot(snapshot)).await?;
-                    pass
-                }
-                None => self.begin(owner, &opened).await?,
-            };
+            let owner = Owner { id: opened.id, place };
+            let pass = self.begin(link, owner, &opened).await?;
             let outcome = self.pass(link, &opened, &pass).await?;
             self.drop_others(owner, &pass, outcome.faults.count == 0).await?;
-            let is_last = !is_resumed && (has_audited || !outcome.needs_audit);
+            let is_last = has_audited || !outcome.needs_audit;
             // The next round tries those files again.
             let faults = if is_last { outcome.faults } else { Faults::default() };
             passed.add(Outcome { faults, ..outcome });
@@ -123,25 +113,50 @@ impl Mirror<'_> {
         Ok(())
     }
 
-    async fn begin(&self, owner: Owner, opened: &Opened) -> Result<Pass> {
+    /// A pass that was cut short is never finished with its own snapshot, which may show an accident that has
+    /// been mended since. Only the files that it has sent are taken over.
+    async fn begin(&self, link: &Link, owner: Owner, opened: &Opened) -> Result<Pass> {
         let state = &opened.state;
         self.progress.stage.set("taking a snapshot");
         // It is read first, so that a loss from here on is taken for one that this pass has not allowed for.
         let map = self.map().await?;
         let history = history(&map);
-        // Those of passes that never got under way.
-        let since = state.base.as_ref().map_or(0, |it| it.snapshot + 1);
-        for (number, snapshot) in map.snapshots.range(since..) {
-            if Owner::of(&snapshot.name) == Some(owner) {
-                self.ask(&DropSnapshot(*number)).await?;
-            }
-        }
+        let earlier = state.pending.as_ref().filter(|it| stands(it, &map));
+        self.drop_unfinished(owner, state, earlier.map(|it| it.snapshot)).await?;
         let (snapshot, name) = self.take_checked(owner, opened).await?;
         let map = self.map().await?;
         let taken = map.snapshots.get(&snapshot).context("its snapshot was deleted")?.taken;
         let time = jiff::Timestamp::from_second(taken.secs)?.strftime("%FT%H%M%SZ").to_string();
         let keeps = state.base.as_ref().is_some_and(|base| base.history != history);
-        Ok(Pass { snapshot, name, time, history, keeps })
+        let pass = Pass { snapshot, name, time, history, keeps };
+        if let Some(earlier) = earlier {
+            let changed =
+                self.reader.changed([earlier.snapshot, snapshot]).await.context(UNREADABLE)?;
+            // A snapshot that has been deleted meanwhile shows no changes.
+            if stands(earlier, &self.map().await?) {
+                let changed = changed.into_iter().map(|it| it.0).collect();
+                match link.call::<()>(&Request::CarryOver { pass: pass.clone(), changed }).await {
+                    Err(error) if error.is::<Broken>() => return Err(error),
+                    Err(error) => eprintln!("baton: what was sent before is sent again: {error:#}"),
+                    Ok(()) => {}
+                }
+            }
+        }
+        link.call::<()>(&Request::Begin(pass.clone())).await?;
+        self.drop_unfinished(owner, state, Some(snapshot)).await?;
+        Ok(pass)
+    }
+
+    /// Drops the snapshots of passes that were never committed. The mirror's oldest stays, and shows the lag.
+    async fn drop_unfinished(&self, owner: Owner, state: &State, but: Option<u64>) -> Result<()> {
+        let since = state.base.as_ref().map_or(0, |it| it.snapshot + 1);
+        let snapshots = self.map().await?.snapshots.into_iter();
+        for (number, _) in snapshots.filter(|it| Owner::of(&it.1.name) == Some(owner)).skip(1) {
+            if number >= since && Some(number) != but {
+                self.ask(&DropSnapshot(number)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes a snapshot, unless the tree is in no state to be mirrored.
@@ -199,7 +214,6 @@ impl Mirror<'_> {
 
     async fn pass(&self, link: &Link, opened: &Opened, pass: &Pass) -> Result<Outcome> {
         let State { base, retry, is_partial, .. } = &opened.state;
-        link.call::<()>(&Request::Begin(pass.clone())).await?;
         self.progress.stage.set("copying");
         let (top, map) = (self.top_of(pass.snapshot).await?, self.map().await?);
         let (_, before): (Option<Record>, Listing) = link.call(&Request::Describe(Id::TOP)).await?;
@@ -208,11 +222,15 @@ impl Mirror<'_> {
         let failed = sender.stage(since.map(|it| it.snapshot), retry).await?;
 
         // Files that seemed to be gone were not, if the snapshot has been deleted or the cluster has lost changes.
-        let is_whole = self.reader.stat(top).await.is_ok() && stands(pass, &self.map().await?);
+        let safety = self.ask(&GetStatus).await?.safety;
+        let (is_readable, map) = (self.reader.stat(top).await.is_ok(), self.map().await?);
+        let is_whole = is_readable && stands(pass, &map);
         ensure!(is_whole, "its snapshot has been deleted, or the cluster was recovered meanwhile");
         let keeps = pass.keeps
             // What it lost may have been deleted for that reason, or replaced by what could not be copied.
-            || matches!(self.ask(&GetStatus).await?.safety, Safety::Lost | Safety::Unavailable)
+            || matches!(safety, Safety::Lost | Safety::Unavailable)
+            // A loss is reported only for as long as a snapshot has the file.
+            || base.as_ref().is_some_and(|it| !stands(it, &map))
             || failed.iter().any(|(id, _)| !retry.contains(id))
             || before.first().is_some_and(|(_, id)| id.ino != top.ino.0);
         self.progress.stage.set("updating the copy");

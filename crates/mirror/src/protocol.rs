@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::record::{Id, Listing, Record};
 
-/// The receiver's first line. The number rises with any change to this file's types.
+/// The receiver's first line. The number rises with any change to this file's types, but for a new request whose
+/// refusal costs only time.
 pub const GREETING: &str = "baton mirror 1\n";
 /// A directory of some millions of names fits.
 const FRAME_MAX: u32 = 1 << 30;
@@ -56,6 +57,8 @@ pub enum Request {
     Read { id: Id, offset: u64, len: u32 },
     /// Shows that the sender lives. It has no answer.
     Ping,
+    /// Makes this the pending pass, with the files that the last one has staged, but for those that have changed since.
+    CarryOver { pass: Pass, changed: Vec<u64> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,7 +117,7 @@ pub struct Pass {
     pub time: String,
     /// Changes with each event by which the cluster may have lost changes.
     pub history: u64,
-    /// What it replaces or removes may be a last copy.
+    /// What it replaces or removes may be a last copy. Of the base, that goes for what is to be retried.
     pub keeps: bool,
 }
 

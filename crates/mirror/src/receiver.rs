@@ -119,6 +119,7 @@ impl Receiver<'_> {
             Request::Open(source) => ok(self.open(source.as_ref())?),
             Request::Audit => ok(vault()?.audit()?),
             Request::Begin(pass) => ok(vault()?.begin(pass)?),
+            Request::CarryOver { pass, changed } => ok(vault()?.carry_over(pass, changed)?),
             Request::Known(inos) => ok(vault()?.index.view()?.known(inos)?),
             Request::Compare(id) => ok(vault()?.compare(id)?),
             Request::List { id, record, listing } => ok(vault()?.list(id, record, listing)?),
@@ -187,6 +188,9 @@ struct Vault {
     /// How many more changes to the copy a test allows.
     #[cfg(test)]
     fuse: std::sync::atomic::AtomicI64,
+    /// Which of them a test has fail.
+    #[cfg(test)]
+    refuses: OnceLock<fn(&plan::Action) -> bool>,
 }
 
 impl Vault {
@@ -201,6 +205,8 @@ impl Vault {
             is_spoilt: AtomicBool::default(),
             #[cfg(test)]
             fuse: i64::MAX.into(),
+            #[cfg(test)]
+            refuses: OnceLock::new(),
         })
     }
 
@@ -218,8 +224,9 @@ impl Vault {
         self.checkpoint()?;
         let pass = self.pass.lock().unwrap().take().context("no pass has been begun")?;
         let (keeps, mut failed) = (keeps || pass.keeps, failed.to_vec());
-        if keeps {
-            failed.extend(self.unpatch()?);
+        let doubted = self.index.view()?.doubted()?;
+        if keeps || !doubted.is_empty() {
+            failed.extend(self.unpatch(|id| keeps || doubted.contains(&id))?);
         }
         let (free, _) = Room::on(&self.claim.own)?;
         let mut faults = match plan::commit(&self.index, Some(&pass), &failed, keeps, free) {

@@ -105,10 +105,14 @@ impl<'a> Restore<'a> {
         let (record, _) = self.describe(self.top)?;
         self.dress(&dir.0, Kind::Dir, &record)?;
         self.fill(vec![(self.way.clone(), self.top)], true)?;
+        // The files are synced, but not their names.
+        let sync = || fs::syncfs(&dir.0).context("cannot sync what has been restored");
+        sync()?;
         if self.done.faults.lock().unwrap().count == 0 {
             dir.remove(UNFINISHED)?;
         }
-        Ok(dir::set_times(&dir.0, &record.attributes)?)
+        dir::set_times(&dir.0, &record.attributes)?;
+        sync()
     }
 
     /// Brings back the names that repairs have removed, which these records list. Each is restored once, since

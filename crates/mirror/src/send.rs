@@ -33,7 +33,7 @@ const PUTS_OF_A_FILE_AT_ONCE: usize = 16;
 /// Extents are sent together up to this size.
 const PUT_LEN: u64 = 1 << 20;
 const KNOWN_AT_ONCE: usize = 50_000;
-const UNREADABLE: &str = "cannot read the snapshot; see `baton status`";
+pub const UNREADABLE: &str = "cannot read the snapshot; see `baton status`";
 
 /// What a pass has done so far.
 #[derive(Debug, Default)]

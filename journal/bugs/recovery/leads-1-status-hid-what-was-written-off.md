@@ -20,3 +20,5 @@ While a loss stands, each member asks about at most 64 chunks every 5 s. Trios t
 
 **Tests.** `a_chunk_that_only_absent_nodes_have_is_waited_for_until_there_is_a_way_out`, `a_write_off_of_an_earlier_level_is_looked_into_once`, `when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them`.
 Several tests had waited for "safe" after a write-off that lost a file. They now wait for three copies and five voters, and expect "lost" until the file is deleted.
+
+**The mirror's part.** If the mirror's snapshot has been deleted, a loss can come and go between two passes. So such a pass keeps what it replaces or removes (`what_is_removed_is_kept_once_the_last_snapshot_has_been_deleted`).

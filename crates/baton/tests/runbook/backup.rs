@@ -243,6 +243,54 @@ fn a_pass_that_is_cut_short_changes_nothing_and_the_next_goes_on() {
 }
 
 #[test]
+fn a_pass_that_was_cut_short_does_not_repeat_an_accident_that_has_been_mended() {
+    let studio = Studio::up(5);
+    // This shell passes on only the first 2 MB, which is enough to finish the stopped pass, but not for the show.
+    studio.sh(r#"mkdir tree/show; head -c 3M /dev/urandom | tee scene > tree/show/scene; nightly
+        cut() { printf '#!/bin/sh\nshift; stdbuf -o0 head -c %s | sh -c "$*"\n' $1 > cut
+            refused 'has gone' baton mirror $TREE $MIRROR --ssh 'sh cut'; }
+        rm -r tree/show; head -c 1M /dev/urandom > tree/frame; cut 500000
+        mkdir tree/show; cp scene tree/show/
+        for _ in 1 2; do cut 2000000; cmp scene vault/tree/show/scene; done
+        test $(baton snapshot list | grep -c mirror-) = 2
+        nightly; test $(baton snapshot list | grep -c mirror-) = 1"#);
+    assert_same(&studio.model("vault/tree"), &studio.model("tree"));
+}
+
+#[test]
+fn what_is_removed_is_kept_once_the_last_snapshot_has_been_deleted() {
+    let studio = Studio::up(5);
+    studio.sh("echo good > tree/scene; nightly; rm tree/scene; forget; nightly
+        grep -q good vault/kept/*/scene; test ! -e vault/tree/scene");
+}
+
+#[test]
+fn a_file_that_is_too_large_holds_up_no_move_out_of_a_directory_that_is_removed() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir vault; mount -t tmpfs -o size=24m vault vault; trap 'umount vault' EXIT
+        mkdir -p tree/draft/shot tree/final; nightly
+        mv tree/draft/shot tree/final/; rmdir tree/draft; head -c 30M /dev/urandom > tree/final/shot/cache
+        refused 'final/shot/cache: ' nightly; test -d vault/tree/final/shot");
+}
+
+#[test]
+fn an_imported_file_is_restored_to_a_local_disk() {
+    let studio = Studio::up(5);
+    studio.sh("mkdir old back; head -c 100k /dev/urandom > old/plate; baton import old tree/show
+        baton mirror /show copy > said; test $(grep -c 'did not take' said) = 0
+        baton mirror back copy --restore-all; cmp old/plate back/plate");
+}
+
+#[test]
+fn a_restore_syncs_its_names_before_and_after_it_removes_its_marker() {
+    let studio = Studio::up(5);
+    let calls = studio.sh("nightly > said; mkdir back
+        strace -o calls -e trace=syncfs,unlinkat baton mirror back vault --restore-all
+        grep -oE '^syncfs|mirror-unfinished' calls | xargs");
+    assert_eq!(calls, "syncfs mirror-unfinished syncfs\n");
+}
+
+#[test]
 fn passes_go_on_after_one_has_failed_and_keep_to_their_limit() {
     let studio = Studio::up(5);
     // At 1 MiB/s, no machine can send 3 MiB within 2 s.

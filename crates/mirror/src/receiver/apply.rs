@@ -1,6 +1,8 @@
 //! Takes the steps that a commit has written down. Each action can be repeated, wherever its phase was cut short.
 //!
 //! It deletes only a file that is as the mirror left it, and only an empty directory. All else goes to `kept`.
+//! A file that loses its name waits in limbo, and is deleted only once every step has succeeded. After any fault, what
+//! has no name left goes to `kept` too, since its successor may not be in place.
 
 use std::{
     fs::File,
@@ -9,7 +11,7 @@ use std::{
     os::unix::fs::FileExt,
     sync::{
         Mutex,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -27,7 +29,7 @@ use super::{
     index::{STEPS, Stamp},
     plan::{Action, GIVING, Step, TAKING},
     room::{BLOCK, Room},
-    stage::{PATCH, copy_range},
+    stage::{PATCH, copy_range, leave},
 };
 use crate::{
     dir::{Dir, below, dress, is_same_inode, shown, type_of},
@@ -45,22 +47,27 @@ pub struct Worker<'a> {
     vault: &'a Vault,
     time: String,
     faults: Mutex<Faults>,
+    /// The index says that some step has failed, in this attempt or an earlier one.
+    has_failed: AtomicBool,
     kept: AtomicU64,
     undressed: AtomicU64,
 }
 
 impl Vault {
     pub(super) fn apply(&self) -> Result<Outcome> {
-        let Some((first, time)) = self.index.view()?.progress()?.applying else {
-            return Ok(Outcome::default());
-        };
+        let progress = self.index.view()?.progress()?;
+        let Some((first, time)) = progress.applying else { return Ok(Outcome::default()) };
         let worker = Worker::new(self, time.clone());
+        worker.has_failed.store(progress.state.needs_audit, Ordering::Relaxed);
         for phase in first..=GIVING {
             if worker.take_steps(phase)? {
                 self.sync()?;
             }
+            if phase == GIVING && worker.has_failed.load(Ordering::Relaxed) {
+                worker.keep_the_nameless()?;
+                self.sync()?;
+            }
             self.index.write(|change, progress| {
-                progress.state.needs_audit |= worker.faults.lock().unwrap().count > 0;
                 progress.applying = (phase == TAKING).then(|| (GIVING, time.clone()));
                 Ok(phase == GIVING && change.delete_table(STEPS)?)
             })?;
@@ -72,8 +79,8 @@ impl Vault {
 
 impl<'a> Worker<'a> {
     pub(super) fn new(vault: &'a Vault, time: String) -> Self {
-        let (faults, kept, undressed) = Default::default();
-        Self { vault, time, faults, kept, undressed }
+        let (faults, has_failed, kept, undressed) = Default::default();
+        Self { vault, time, faults, has_failed, kept, undressed }
     }
 
     pub fn into_outcome(self) -> Outcome {
@@ -93,13 +100,51 @@ impl<'a> Worker<'a> {
         for entry in steps.range((phase, 0, 0)..(phase + 1, 0, 0))? {
             let (key, step) = entry?;
             if key.value().1 != wave || batch.len() == STEPS_AT_ONCE {
-                batch.par_drain(..).try_for_each(|step| self.take_step(phase, &step))?;
+                self.take_batch(phase, &std::mem::take(&mut batch))?;
             }
             wave = key.value().1;
             batch.push(decode(step.value())?);
         }
-        batch.par_iter().try_for_each(|step| self.take_step(phase, step))?;
+        self.take_batch(phase, &batch)?;
         Ok(!batch.is_empty())
+    }
+
+    /// A fault is on the disk before any later wave begins, since another attempt may not come upon it.
+    fn take_batch(&self, phase: u8, batch: &[Step]) -> Result<()> {
+        batch.par_iter().try_for_each(|step| self.take_step(phase, step))?;
+        if self.faults.lock().unwrap().count > 0 && !self.has_failed.swap(true, Ordering::Relaxed) {
+            let note = |needs_audit: &mut bool| std::mem::replace(needs_audit, true);
+            self.vault.index.write(|_, progress| Ok(note(&mut progress.state.needs_audit)))?;
+        }
+        Ok(())
+    }
+
+    /// Goes through all that the first phase has taken from the copy. Of several links, the last is kept.
+    fn keep_the_nameless(&self) -> Result<()> {
+        let (steps, staging) =
+            (self.vault.index.0.begin_read()?.open_table(STEPS)?, &self.vault.staging);
+        for entry in steps.range((TAKING, 0, 0)..(GIVING, 0, 0))? {
+            let Step { way, actions, .. } = decode(entry?.1.value())?;
+            for (name, action) in actions {
+                let ((bucket, waiting), name) = match action {
+                    Action::Hold(id) => (staging.slot(id, ""), name),
+                    Action::Vacate { .. } => (staging.limbo(&way, &name), name),
+                    Action::DropPacked { packed, .. } => {
+                        (staging.limbo(&[], &name_of_runs(&packed)), name_of_runs(&packed))
+                    }
+                    _ => continue,
+                };
+                let Some(found) = bucket.stat(&waiting)? else { continue };
+                let give = |kept: &Dir, new: &[u8]| bucket.rename(&waiting, kept, new);
+                if found.st_nlink > 1 {
+                    bucket.remove(&waiting)?;
+                } else if let Err(error) = self.keep(&way, &name, give) {
+                    self.judge(Err(error), || below(&way, &name))?;
+                    leave(bucket, &waiting)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn take_step(&self, phase: u8, Step { way, actions, attributes }: &Step) -> Result<()> {
@@ -112,6 +157,11 @@ impl<'a> Worker<'a> {
             Ok(dir) => dir,
         };
         for (name, action) in actions {
+            #[cfg(test)]
+            if self.vault.refuses.get().is_some_and(|refuses| refuses(action)) {
+                self.judge(Err(Errno::MLINK.into()), || below(way, name))?;
+                continue;
+            }
             #[cfg(test)]
             anyhow::ensure!(self.vault.fuse.fetch_sub(1, Ordering::Relaxed) > 0, "killed");
             self.judge(self.act(&dir, way, name, action), || below(way, name))?;
@@ -150,7 +200,10 @@ impl<'a> Worker<'a> {
                 Some(found) if Stamp::of(&found) != *stamp => self.put_aside(dir, way, entry),
                 Some(_) if *keeps && *unlinks => self.put_aside(dir, way, entry),
                 Some(_) if *keeps => self.keep(way, entry, |kept, new| dir.link(name, kept, new)),
-                Some(_) if *unlinks => dir.remove(name),
+                Some(_) if *unlinks => {
+                    let (bucket, limbo) = self.vault.staging.limbo(way, entry);
+                    dir.rename(name, bucket, &limbo)
+                }
                 Some(_) => Ok(()),
             },
             Action::Park(id) => {
@@ -168,12 +221,18 @@ impl<'a> Worker<'a> {
                 Err(error) => Err(error.into()),
             },
             Action::DropPacked { packed, keeps } => {
-                let (all, name) = (&self.vault.packed, Name(format!("{packed}.packed").into()));
+                let (all, name) = (&self.vault.packed, name_of_runs(packed));
                 match *keeps && all.stat(packed.as_bytes())?.is_some() {
                     true => {
                         self.keep(way, &name, |kept, new| all.rename(packed.as_bytes(), kept, new))
                     }
-                    false => all.remove(packed.as_bytes()),
+                    false => {
+                        let (bucket, limbo) = self.vault.staging.limbo(&[], &name);
+                        unless(
+                            all.rename(packed.as_bytes(), bucket, &limbo),
+                            &[ErrorKind::NotFound],
+                        )
+                    }
                 }
             }
             Action::Patch { id, data, holes, size, attributes } => {
@@ -224,7 +283,8 @@ impl<'a> Worker<'a> {
                 // An earlier attempt has put it there.
                 _ => return Ok(()),
             }
-            if !replaces {
+            // After a fault, the file that is there may have been neither held nor kept.
+            if !replaces || self.has_failed.load(Ordering::Relaxed) {
                 self.put_aside(dir, way, name)?;
             }
         }
@@ -273,6 +333,10 @@ impl<'a> Worker<'a> {
         self.kept.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
+}
+
+fn name_of_runs(packed: &str) -> Name {
+    Name(format!("{packed}.packed").into())
 }
 
 fn unless(done: io::Result<()>, harmless: &[ErrorKind]) -> io::Result<()> {

@@ -1,5 +1,7 @@
 //! The receiver's database: what the copy has, what is staged, and the steps that are yet to be taken.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use baton_snapshot::HAS_LOOP;
 use baton_wire::fs::Name;
@@ -239,6 +241,18 @@ impl std::ops::Deref for View {
 impl View {
     pub fn progress(&self) -> Result<Progress> {
         Ok(get(&self.progress, ())?.unwrap_or_default())
+    }
+
+    /// The inodes that may have changes which the tree has lost, since no pass has been able to replace them.
+    pub fn doubted(&self) -> Result<BTreeSet<Id>> {
+        let State { base, retry, .. } = self.progress()?.state;
+        let mut doubted = BTreeSet::new();
+        for id in retry.into_iter().filter(|_| base.as_ref().is_some_and(|it| it.keeps)) {
+            // Some name in it still means the predecessor of a file that could not be copied.
+            doubted.extend(self.listing(id)?.into_iter().map(|it| it.1));
+            doubted.insert(id);
+        }
+        Ok(doubted)
     }
 
     pub fn is_staged(&self, id: Id) -> Result<bool> {

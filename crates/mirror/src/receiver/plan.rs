@@ -90,6 +90,7 @@ pub fn commit(
             steps,
             count: 0,
             keeps,
+            doubted: old.doubted()?,
             failed,
             touched,
             holds,
@@ -98,15 +99,17 @@ pub fn commit(
             needs,
             kept_from,
         };
-        let orphans = plan.merge()?;
+        let (orphans, lacks) = plan.merge()?;
         plan.collect(orphans)?;
+        plan.note_faults(lacks)?;
         plan.write_steps()?;
         ensure!(free.holds(plan.needs), Full);
         change.delete_table(STAGED)?;
         let state = &mut progress.state;
         (state.pending, state.is_partial, state.needs_audit) = (None, pass.is_none(), false);
         if let Some(pass) = pass {
-            (state.base, state.retry) = (Some(pass.clone()), plan.retry.into_iter().collect());
+            let base = Pass { keeps: pass.keeps || !plan.doubted.is_empty(), ..pass.clone() };
+            (state.base, state.retry) = (Some(base), plan.retry.into_iter().collect());
         }
         let time = pass.map_or_else(super::audit::now, |it| it.time.clone());
         progress.applying = Some((TAKING, time));
@@ -120,6 +123,7 @@ struct Plan<'a> {
     steps: Table<'a, (u8, u64, u64), Blob>,
     count: u64,
     keeps: bool,
+    doubted: BTreeSet<Id>,
     failed: BTreeMap<Id, &'a str>,
     /// The directories in which there is something to do.
     touched: BTreeSet<Id>,
@@ -133,9 +137,12 @@ struct Plan<'a> {
     kept_from: BTreeSet<Id>,
 }
 
+/// A directory, a name in it, and the inode that this should mean, which could not be copied.
+type Lack = (Id, Name, Id);
+
 impl Plan<'_> {
-    /// Gives the inodes that have lost a name.
-    fn merge(&mut self) -> Result<Vec<Id>> {
+    /// Also gives the inodes that have lost a name.
+    fn merge(&mut self) -> Result<(Vec<Id>, Vec<Lack>)> {
         let (old, mut orphans, mut lacks) = (self.old, Vec::new(), Vec::new());
         for entry in old.staged.iter()? {
             let (id, staged) = entry?;
@@ -163,12 +170,7 @@ impl Plan<'_> {
             self.new.listings.insert(key(id), &encode(&listing)[..])?;
             self.touched.insert(id);
         }
-        for (dir, name, child) in lacks {
-            self.retry.extend([dir, child]);
-            let why = self.failed.get(&child).unwrap_or(&"it was not sent");
-            self.faults.note(format!("{}: {why}", shown(&below(&self.new.way_to(dir)?, &name))));
-        }
-        Ok(orphans)
+        Ok((orphans, lacks))
     }
 
     /// Drops whatever has no name left.
@@ -190,6 +192,19 @@ impl Plan<'_> {
                 }
                 self.new.listings.remove(key(id))?;
                 self.touched.insert(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Until the orphans have been collected, a directory that has left one of them has two paths.
+    fn note_faults(&mut self, lacks: Vec<Lack>) -> Result<()> {
+        for (dir, name, child) in lacks {
+            if self.new.has(dir)? {
+                self.retry.extend([dir, child]);
+                let why = self.failed.get(&child).unwrap_or(&"it was not sent");
+                self.faults
+                    .note(format!("{}: {why}", shown(&below(&self.new.way_to(dir)?, &name))));
             }
         }
         for (&id, why) in &self.failed {
@@ -292,9 +307,16 @@ impl Plan<'_> {
         let held = self.old.held(id)?.context("the mirror's index is damaged")?;
         let ends = !lives || matches!(change, Some(Change::Replace));
         // A file that could not be copied may be its successor, by moves that no one pass sees all of.
-        let keeps = self.keeps && ends || !lives && !self.retry.is_empty();
-        // No name may show a file while it is half patched.
-        let unlinks = next.is_none_or(Id::is_dir) || matches!(change, Some(Change::Patch { .. }));
+        let keeps =
+            (self.keeps || self.doubted.contains(&id)) && ends || !lives && !self.retry.is_empty();
+        let unlinks = next.is_none_or(Id::is_dir)
+            || match change {
+                // No name may show a file while it is half patched.
+                Some(Change::Patch { .. }) => true,
+                // Another file must not overwrite it before its own successor is in place.
+                Some(Change::Replace) => lives && next != Some(id),
+                _ => false,
+            };
         let packed =
             held.packed.filter(|_| ends).map(|packed| Action::DropPacked { packed, keeps });
         Ok([Action::Vacate { stamp: held.stamp, keeps, unlinks }]

@@ -1,9 +1,10 @@
 //! Takes in what has changed, beside the copy and without touching it.
 //!
-//! An inode counts as staged once a checkpoint has synced its file and then noted it in the index. A pass that is
-//! begun again, with the same snapshot, skips those.
+//! An inode counts as staged once a checkpoint has synced its file and then noted it in the index. If the pass is
+//! cut short, the next takes over those that have not changed.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{self, Read, Seek, SeekFrom},
     ops::Range,
@@ -16,7 +17,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_wire::fs::Kind;
+use baton_wire::fs::{Kind, Name};
+use rayon::prelude::*;
 use redb::ReadableTable;
 use rustix::fs::{AtFlags, OFlags};
 
@@ -38,6 +40,7 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 /// of the old one than this.
 const REWRITE_MAX: u64 = if cfg!(test) { 8 << 10 } else { 64 << 20 };
 const ROOM_CHECK_EVERY: Room = Room { bytes: 256 << 10, inodes: 64 };
+const LEFT: &str = "left-";
 const PLACEHOLDER: &[u8] = b"too long for this disk, but `baton mirror` can restore it";
 
 pub struct Staging {
@@ -74,19 +77,29 @@ impl Staging {
         (&self.buckets[bucket as usize], format!("{}-{}{suffix}", id.ino, id.kind).into())
     }
 
-    /// A directory that a step could not put in its place stays, under a name that no slot has, unless it is empty.
+    /// Where a file waits that has lost this name, until all of the pass is in place.
+    pub fn limbo(&self, way: &[Name], name: &Name) -> (&Dir, Vec<u8>) {
+        let hash = xxhash_rust::xxh3::xxh3_128(&encode(&(way, name)));
+        (&self.buckets[(hash as u64 % BUCKETS) as usize], format!("gone-{hash:032x}").into())
+    }
+
     pub fn clear(&self) -> Result<()> {
-        for bucket in &self.buckets {
-            for name in bucket.names()?.iter().filter(|it| !it.0.starts_with(b"left-")) {
-                if bucket.remove(&name.0).is_err()
+        self.clear_but(|_| false)
+    }
+
+    /// A directory that a step could not put in its place stays, unless it is empty.
+    fn clear_but(&self, is_spared: impl Fn(&[u8]) -> bool + Sync) -> Result<()> {
+        self.buckets.par_iter().try_for_each(|bucket| {
+            for name in bucket.names()?.iter().filter(|it| !it.0.starts_with(LEFT.as_bytes())) {
+                if !is_spared(&name.0)
+                    && bucket.remove(&name.0).is_err()
                     && rustix::fs::unlinkat(&bucket.0, &name.0[..], AtFlags::REMOVEDIR).is_err()
                 {
-                    let left = format!("left-{:016x}", fastrand::u64(..));
-                    bucket.rename(&name.0, bucket, left.as_bytes())?;
+                    leave(bucket, &name.0)?;
                 }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Lets `write` take this much.
@@ -114,6 +127,11 @@ impl Staging {
     }
 }
 
+/// Gives what is in a bucket a name that no slot has, and that is never cleared.
+pub fn leave(bucket: &Dir, name: &[u8]) -> io::Result<()> {
+    bucket.rename(name, bucket, format!("{LEFT}{:016x}", fastrand::u64(..)).as_bytes())
+}
+
 impl Vault {
     pub(super) fn begin(&self, pass: Pass) -> Result<()> {
         if self.index.view()?.progress()?.state.pending.as_ref() != Some(&pass) {
@@ -121,6 +139,36 @@ impl Vault {
         }
         *self.pass.lock().unwrap() = Some(pass);
         Ok(())
+    }
+
+    /// Directories are listed again, and so is a file whose slot somebody has emptied or changed.
+    pub(super) fn carry_over(&self, pass: Pass, mut changed: Vec<u64>) -> Result<()> {
+        self.checkpoint()?;
+        changed.sort_unstable();
+        let (mut slots, mut dropped) = (BTreeSet::new(), Vec::new());
+        for entry in self.index.view()?.staged.iter()? {
+            let (id, staged) = entry?;
+            let (id, Staged { held, change }) = (index::id(id.value()), decode(staged.value())?);
+            let is_whole = matches!(change, Change::Replace);
+            let (bucket, slot) = self.staging.slot(id, if is_whole { "" } else { PATCH });
+            // A patch has only its times from the file.
+            let is_intact =
+                |it: Stamp| it == held.stamp || !is_whole && it.mtime == held.stamp.mtime;
+            let is_current = !id.is_dir() && changed.binary_search(&id.ino).is_err();
+            match is_current && bucket.stat(&slot)?.is_some_and(|it| is_intact(Stamp::of(&it))) {
+                true => _ = slots.insert(slot),
+                false => dropped.push(id),
+            }
+        }
+        self.index.write(|change, progress| {
+            ensure!(progress.applying.is_none(), "the last pass is unfinished");
+            let mut table = change.open_table(STAGED)?;
+            Ok(dropped.iter().try_for_each(|id| table.remove(index::key(*id)).map(drop))?)
+        })?;
+        // A step would take what is left in a slot for the file that it has put there itself.
+        self.staging.clear_but(|name| slots.contains(name))?;
+        self.sync()?;
+        self.index.write(|_, progress| Ok(progress.state.pending.replace(pass))).map(drop)
     }
 
     /// Drops all that is staged.
@@ -266,12 +314,15 @@ impl Vault {
     }
 
     /// Makes whole files of the staged patches, which would overwrite what is to be kept. Gives those that failed.
-    pub(super) fn unpatch(&self) -> Result<Vec<(Id, String)>> {
+    pub(super) fn unpatch(&self, keeps: impl Fn(Id) -> bool) -> Result<Vec<(Id, String)>> {
         let (mut patches, mut failed) = (Vec::new(), Vec::new());
         for entry in self.index.view()?.staged.iter()? {
             let (id, staged) = entry?;
-            if let Staged { held, change: Change::Patch { .. } } = decode(staged.value())? {
-                patches.push((index::id(id.value()), held.record));
+            let id = index::id(id.value());
+            if keeps(id)
+                && let Staged { held, change: Change::Patch { .. } } = decode(staged.value())?
+            {
+                patches.push((id, held.record));
             }
         }
         if patches.is_empty() {

@@ -114,8 +114,12 @@ impl Tree {
 
     /// As a sender does that compares everything.
     fn stage(&self, vault: &Vault, snapshot: u64, keeps: bool) {
-        let (name, time) = (String::new(), snapshot.to_string());
-        vault.begin(Pass { snapshot, name, time, history: 0, keeps }).unwrap();
+        self.stage_but(vault, pass(snapshot, keeps), &[]);
+    }
+
+    /// These files cannot be copied.
+    fn stage_but(&self, vault: &Vault, pass: Pass, failed: &[(Id, String)]) {
+        vault.begin(pass).unwrap();
         vault.list(Id::TOP, Record::default(), vec![(Name(TREE.into()), ROOT)]).unwrap();
         for id in BTreeSet::from_iter(self.paths().into_values()) {
             let record = self.inodes[&id].clone();
@@ -126,6 +130,7 @@ impl Tree {
                 continue;
             }
             let (body, ranges) = match vault.compare(id).unwrap() {
+                _ if failed.iter().any(|it| it.0 == id) => continue,
                 Have::Staged => continue,
                 Have::Older(old) if old == record => continue,
                 Have::Older(old) => {
@@ -146,6 +151,10 @@ impl Tree {
                 .unwrap();
         }
     }
+}
+
+fn pass(snapshot: u64, keeps: bool) -> Pass {
+    Pass { snapshot, name: String::new(), time: snapshot.to_string(), history: 0, keeps }
 }
 
 fn picture_of(root: &Path) -> Picture {
@@ -272,6 +281,127 @@ fn a_reason_to_keep_that_comes_with_the_commit_keeps_what_would_be_patched() {
         assert!(picture_of(&dir.path().join(TREE)) == tree.picture(), "{seed}");
         assert!(before.is_subset(&contents(picture_of(dir.path()))), "{seed}");
     }
+}
+
+/// A tree, and a vault that has it.
+fn mirrored(rng: &mut Rng) -> (Tree, TempDir, Vault) {
+    let (dir, mut tree) = (destination(), Tree::new());
+    let vault = open(&dir);
+    (0..60).for_each(|_| tree.change(rng));
+    tree.stage(&vault, 1, false);
+    vault.commit(&[], false).unwrap();
+    (tree, dir, vault)
+}
+
+/// What an operator can find.
+fn contents_of_vault(dir: &TempDir) -> BTreeSet<Vec<u8>> {
+    let [copy, kept] = [TREE, KEPT].map(|it| contents(picture_of(&dir.path().join(it))));
+    &copy | &kept
+}
+
+#[test]
+fn a_file_outlives_any_step_that_the_vault_refuses_wherever_it_is_killed() {
+    use plan::Action;
+    let refusals: [fn(&Action) -> bool; 3] = [
+        |it| matches!(it, Action::Hold(_)),
+        |it| matches!(it, Action::Place { .. }),
+        |it| matches!(it, Action::Hold(id) | Action::Place { id, .. } if id.ino % 4 == 1),
+    ];
+    for (seed, refuses) in (0..90).zip(refusals.into_iter().cycle()) {
+        let mut rng = Rng::with_seed(seed);
+        let (mut tree, dir, mut vault) = mirrored(&mut rng);
+        let before = tree.clone();
+        (0..30).for_each(|_| tree.change(&mut rng));
+        tree.stage(&vault, 2, false);
+        let mut fuse = rng.i64(0..40);
+        vault.refuses.set(refuses).unwrap();
+        vault.fuse.store(fuse, Ordering::Relaxed);
+        let mut outcome = vault.commit(&[], false);
+        while let Err(error) = outcome {
+            assert_eq!(error.to_string(), "killed", "{error:#}");
+            drop(vault);
+            (vault, fuse) = (open(&dir), fuse + 5);
+            vault.refuses.set(refuses).unwrap();
+            vault.fuse.store(fuse, Ordering::Relaxed);
+            outcome = vault.apply();
+        }
+        let (found, had) =
+            (contents_of_vault(&dir), BTreeSet::from_iter(before.paths().into_values()));
+        for id in tree.paths().into_values().filter(|it| had.contains(it)) {
+            let versions = [&before, &tree].map(|it| bytes_of(&it.inodes[&id]));
+            assert!(versions.iter().any(|it| found.contains(it)), "{seed}, {id:?}");
+        }
+    }
+}
+
+#[test]
+fn what_the_tree_may_have_lost_is_kept_however_many_passes_it_takes_to_replace_it() {
+    for seed in 0..40 {
+        let mut rng = Rng::with_seed(seed);
+        let (mut tree, dir, vault) = mirrored(&mut rng);
+        let before = contents(tree.picture());
+        (0..40).for_each(|_| tree.change(&mut rng));
+        let files = BTreeSet::from_iter(tree.paths().into_values().filter(|it| !it.is_dir()));
+        let was_changed = |id: &Id| {
+            vault
+                .index
+                .view()
+                .unwrap()
+                .held(*id)
+                .unwrap()
+                .is_none_or(|it| it.record != tree.inodes[id])
+        };
+        let mut failed =
+            Vec::from_iter(files.into_iter().filter(was_changed).map(|it| (it, String::new())));
+        for snapshot in 2..6 {
+            failed.retain(|_| snapshot < 5 && rng.u8(..4) > 0);
+            tree.stage_but(&vault, pass(snapshot, snapshot == 2), &failed);
+            vault.commit(&failed, false).unwrap();
+        }
+        assert!(picture_of(&dir.path().join(TREE)) == tree.picture(), "{seed}");
+        assert!(before.is_subset(&contents_of_vault(&dir)), "{seed}");
+        assert_eq!(vault.index.view().unwrap().doubted().unwrap(), [].into());
+    }
+}
+
+#[test]
+fn a_pass_takes_over_from_one_that_was_cut_short_only_the_files_that_are_still_so() {
+    let mut carried = 0;
+    for seed in 0..40 {
+        let mut rng = Rng::with_seed(seed);
+        let (mut tree, dir, mut vault) = mirrored(&mut rng);
+        for snapshot in 2..5 {
+            let mut earlier = tree.clone();
+            (0..20).for_each(|_| earlier.change(&mut rng));
+            earlier.stage(&vault, snapshot, false);
+            let _ = rng.bool().then(|| vault.checkpoint().unwrap());
+            drop(vault);
+            // The tree goes on from there, or all of that is undone.
+            tree = if rng.u8(..4) == 0 {
+                Tree { clock: earlier.clock, ..tree }
+            } else {
+                earlier.clone()
+            };
+            (0..10).for_each(|_| tree.change(&mut rng));
+            vault = open(&dir);
+            let (bucket, slot) =
+                vault.staging.slot(*rng.choice(earlier.inodes.keys()).unwrap(), "");
+            bucket.remove(&slot).unwrap();
+            let changed = earlier.inodes.iter().filter(|it| tree.inodes.get(it.0) != Some(it.1));
+            vault
+                .carry_over(pass(snapshot + 1, false), changed.map(|it| it.0.ino).collect())
+                .unwrap();
+            carried += tree
+                .inodes
+                .keys()
+                .filter(|it| vault.index.view().unwrap().is_staged(**it).unwrap())
+                .count();
+            tree.stage(&vault, snapshot + 1, false);
+            assert_eq!(vault.commit(&[], false).unwrap().faults.first, [""; 0], "{seed}");
+            assert!(picture_of(&dir.path().join(TREE)) == tree.picture(), "{seed}");
+        }
+    }
+    assert!(carried > 100, "{carried}");
 }
 
 #[test]
