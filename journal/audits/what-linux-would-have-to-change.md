@@ -21,6 +21,7 @@ Their tests still fail on 7.3, whose source was not read. None of these changes 
 - **names-6 and [programs-7](../bugs/names/programs-7-a-renamed-link-shows-as-deleted.md) need the kernel only in part.** For an `O_PATH` descriptor, and for a log that another node appends to, a fix was built and passed its test. Each was removed because renames then waited for stopped nodes.
   So they stay known issues. The notification would spare the daemon its own renames and their locks, but not the wait for a node that is silent.
 - **X12 could be mended without the kernel,** by a thread that keeps the file's lock on every node but one. Appends to a shared log would then go node by node. That has not been built.
+  [Stopping the caller](../bugs/caches/pages-5-a-shell-lost-a-record-after-a-freeze.md) mends it too, and is done after a lapse.
 - **F14's change is not enough by itself.** Any `close` would still return another descriptor's failed write-back, which is one reason why the last attempt was removed.
 - **K4's change moves the problem.** A pinned page could not be dropped, so another node's write would wait for the direct read, and a pin that lasts would need a limit.
 - **M11's change gives an honest error,** and no leases across nodes. `fs.leases-enable=0` does the same today for a whole machine.

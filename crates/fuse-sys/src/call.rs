@@ -105,6 +105,15 @@ impl Call {
         Some(Write { flags, length })
     }
 
+    /// The descriptor whose position the write moves.
+    pub fn advanced_descriptor(self) -> Option<RawFd> {
+        match self {
+            Self(libc::SYS_write | libc::SYS_writev, [fd, ..])
+            | Self(libc::SYS_pwritev2, [fd, _, _, u64::MAX, ..]) => Some(fd as RawFd),
+            _ => None,
+        }
+    }
+
     /// Whether it moves bytes from one descriptor to another.
     pub fn splices(self) -> bool {
         self.as_write().is_some_and(|write| write.length == Length::Unknown)

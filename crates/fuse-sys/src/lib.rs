@@ -20,6 +20,7 @@ pub mod mount;
 pub mod nfsd;
 pub mod nudge;
 pub mod pool;
+pub mod position;
 pub mod power;
 pub mod processes;
 pub mod reckoning;

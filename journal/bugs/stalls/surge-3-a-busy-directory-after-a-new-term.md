@@ -18,6 +18,13 @@ Answers to changes wait for it too, but not as viewers, so they leave the direct
 | Share the task whenever any change is ahead | It also recalls the viewer's own tokens, which costs two mounts more than they pay now. Not built. |
 | **Share it in a crowd** | Chosen. Fewer mounts send the same messages as before. |
 
+**Result.** In the tester's case, 1,000 workstations offer 300 tasks a second, each shard thread has 35% of a core, and the leader is paused for 2 s. One run of each, on a busy machine:
+
+| | Tasks a second | Median, s | New terms |
+|---|---|---|---|
+| 0.4.0, release build | 134 | 13.5 | 28 |
+| The fix, development build | 300 | 0.09 | 2 |
+
 **Cost.** In a crowd, a viewer's own changes are recalled with the others'.
 
-**Tests.** `busy_directories::the_work_for_a_crowd_that_comes_at_once_grows_only_with_its_size`, in the shard's `leader` suite, counts allocated bytes. The two beside it check that a viewer waits for the last mount, and does not starve.
+**Tests.** `busy_directories::the_work_for_a_crowd_that_comes_at_once_grows_only_with_its_size`, in the shard's `leader` suite, counts allocated bytes: 187 and 1,265 MB for 100 and 400 mounts before, and 79 and 317 MB now. The two beside it check that a viewer waits for the last mount, and does not starve.

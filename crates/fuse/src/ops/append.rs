@@ -7,6 +7,7 @@
 //! |---|---|---|---|---|
 //! | `appends` | An append overwrites another node's record, or has one between its pieces. | `generic_write_checks` takes `i_size` for the offset, and `fuse_direct_io` cuts the call. | The call's own flags decide where it goes. The write token is kept until its last piece. A write that could mean either place gets `EINTR`. | `a_hidden_flag_never_overwrites_a_record`, `records_that_the_kernel_cuts_up_stay_whole` |
 //! | `long_appends` | A caller that stalls between pieces loses the token, and its record is torn. | `fuse_get_user_pages` faults each piece in only after the last has been answered. | The rest of the buffer is copied at the first piece, with no token held. Later pieces are only confirmed. | `a_rings_is_whole_after_a_stall` |
+//! | `positions` | After a lapse, an append leaves a wrong position, or must be refused. | `generic_write_checks` fixes it before any request, and the reply has only a count. | The caller is stopped as it leaves the kernel, while we seek through a copy of its descriptor. | `an_append_whose_holder_was_killed_is_not_refused`, in `mappings` |
 //! | `rollback` | A failed asynchronous write cuts off what other nodes have appended. | `fuse_do_truncate` sends the same request as `ftruncate`. | A truncation to a former end is made only if its caller is seen to have asked for it. | `a_failed_asynchronous_write_cuts_nothing_off` |
 //!
 //! A fast path must stand down in these cases:
@@ -20,4 +21,5 @@
 
 pub(super) mod appends;
 pub(super) mod long_appends;
+pub(super) mod positions;
 pub(super) mod rollback;

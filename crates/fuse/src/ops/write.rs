@@ -104,9 +104,10 @@ impl Filesystem {
         let (wrong_from, wrong_len) =
             appended.map_or((args.offset, len), |offset| (offset.min(args.offset), 0));
         self.caches.raise_stake(ino, Stake::Writes);
-        if appended.is_some_and(|offset| offset != args.offset) {
+        if let Some(offset) = appended.filter(|offset| *offset != args.offset) {
             self.caches.with_inode(ino, |inode| inode.has_stray_appends = true);
             self.client.doubt_kernel(ino);
+            self.correct_position(request, args, offset);
         }
         let mut synced = Ok(());
         let is_saved = goes_through && self.client.is_saved(handle);

@@ -44,8 +44,7 @@ fn the_work_for_a_crowd_that_comes_at_once_grows_only_with_its_size() {
             });
             work.get()
         });
-        println!("{work:?}");
-        assert!(work[1] < 6 * work[0], "four times the mounts took {work:?}");
+        assert!(work[1] < 5 * work[0], "four times the mounts took {work:?}");
     }
 }
 

@@ -119,6 +119,8 @@ impl Filesystem {
         let has_slipped = self.gatekeeper.is_some()
             && self.caches.may_have_slipped_through(ino, args.offset)
             || self.client.may_have_missed_end(ino, args.offset).await?;
+        // A refusal only guards the position, and costs a shell or `stdio` its record.
+        let has_slipped = has_slipped && !Box::pin(self.can_correct_position(request, args)).await;
         let at_offset = async || {
             self.client.end_call(ino);
             self.client.write(handle, args.offset, data.clone()).await.map(|()| None)
