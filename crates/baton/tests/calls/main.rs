@@ -6,6 +6,7 @@ mod appends;
 mod common;
 mod copies;
 mod credentials;
+mod crowds;
 mod dead_writers;
 mod fsyncs;
 mod lock_queries;

@@ -1,0 +1,151 @@
+//! When every mount makes one call at once, their requests grow only as the mounts do.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Barrier,
+    thread,
+    time::Duration,
+};
+
+use rustix::fs::{FlockOperation, flock};
+
+use crate::{
+    appender,
+    common::{Cluster, SHARD_REQUESTS, http_get, within, write_once},
+};
+
+const FEW: usize = 2;
+const MANY: usize = 10;
+/// Twice the mounts may cost 2.5 times as much, and so five times the mounts this.
+const GROWTH_MAX: f64 = 8.4;
+
+/// One mount's part.
+struct Task {
+    dir: PathBuf,
+    number: usize,
+    count: usize,
+}
+
+impl Task {
+    fn shared(&self) -> PathBuf {
+        self.dir.join("shared")
+    }
+
+    fn of(&self, number: usize) -> PathBuf {
+        self.dir.join(format!("task{number}"))
+    }
+
+    fn own(&self) -> PathBuf {
+        self.of(self.number)
+    }
+
+    fn all(&self) -> impl Iterator<Item = PathBuf> {
+        (0..self.count).map(|number| self.of(number))
+    }
+
+    fn update(&self) -> File {
+        File::options().read(true).write(true).open(self.shared()).unwrap()
+    }
+}
+
+fn requests(cluster: &Cluster) -> u64 {
+    let of = |node| {
+        let metrics = http_get(&cluster.web_address(node), "/metrics");
+        metrics.lines().find_map(|line| line.strip_prefix(SHARD_REQUESTS)?.trim().parse().ok())
+    };
+    (0..MANY).map(|node| within::<u64>(Duration::from_secs(30), || of(node))).sum()
+}
+
+/// `make` makes each task's own entry. Then all `prepare`, and then all `call`, which alone is counted.
+fn assert_linear<T: Sync>(make: fn(&Path), prepare: fn(&Task) -> T, call: fn(&Task, &T)) {
+    let cluster = Cluster::up_with(&["--mounts", &MANY.to_string()]);
+    let cost = |count: usize| {
+        let task =
+            |number| Task { dir: cluster.mount(number).join(count.to_string()), number, count };
+        fs::create_dir(task(0).dir).unwrap();
+        fs::write(task(0).shared(), [0; 4096]).unwrap();
+        (0..count).for_each(|number| make(&task(number).own()));
+        let tasks = Vec::from_iter((0..count).map(task));
+        let prepared = Vec::from_iter(tasks.iter().map(prepare));
+        let (before, start) = (requests(&cluster), &Barrier::new(count));
+        thread::scope(|scope| {
+            for (task, prepared) in tasks.iter().zip(&prepared) {
+                scope.spawn(move || {
+                    start.wait();
+                    call(task, prepared);
+                });
+            }
+        });
+        requests(&cluster) - before
+    };
+    let (few, many) = (cost(FEW), cost(MANY));
+    assert!(many as f64 <= few as f64 * GROWTH_MAX, "requests grew from {few} to {many}");
+}
+
+fn directory(path: &Path) {
+    fs::create_dir(path).unwrap();
+}
+
+fn file(path: &Path) {
+    fs::write(path, "x").unwrap();
+}
+
+fn look_at_all(task: &Task) {
+    task.all().for_each(|path| _ = fs::metadata(path).unwrap());
+}
+
+fn rename_own<T>(task: &Task, _: &T) {
+    fs::rename(task.own(), task.own().with_extension("done")).unwrap();
+}
+
+#[test]
+fn each_renames_its_directory_which_all_have_seen() {
+    assert_linear(directory, look_at_all, rename_own);
+}
+
+#[test]
+fn each_removes_its_directory_which_all_have_seen() {
+    assert_linear(directory, look_at_all, |task, ()| fs::remove_dir(task.own()).unwrap());
+}
+
+#[test]
+fn each_renames_its_file_which_all_have_open() {
+    let open_all = |task: &Task| Vec::from_iter(task.all().map(|it| File::open(it).unwrap()));
+    assert_linear(file, open_all, rename_own);
+}
+
+#[test]
+fn each_appends_to_a_file_that_all_have_open_for_reading() {
+    let append = |task: &Task, _: &File| write_once(&appender(&task.shared()), b"x").unwrap();
+    assert_linear(file, |task| File::open(task.shared()).unwrap(), append);
+}
+
+#[test]
+fn each_resizes_a_file_that_all_have_open() {
+    assert_linear(file, Task::update, |task, file| file.set_len(100 + task.number as u64).unwrap());
+}
+
+#[test]
+fn each_stores_into_a_mapping_of_a_file_that_all_have_open() {
+    use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
+    // SAFETY: the mapping is ours alone, within the file, and not used after it has gone.
+    assert_linear(file, Task::update, |task, file| unsafe {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let page = mmap(std::ptr::null_mut(), 4096, access, MapFlags::SHARED, file, 0).unwrap();
+        page.cast::<u8>().add(task.number).write_volatile(1);
+        msync(page, 4096, MsyncFlags::SYNC).and(munmap(page, 4096)).unwrap();
+    });
+}
+
+#[test]
+fn each_raises_a_counter_under_flock() {
+    assert_linear(file, Task::update, |_, file| {
+        let mut counter = [0];
+        flock(file, FlockOperation::LockExclusive).unwrap();
+        file.read_exact_at(&mut counter, 0).unwrap();
+        file.write_all_at(&[counter[0] + 1], 0).and_then(|()| file.sync_all()).unwrap();
+        flock(file, FlockOperation::Unlock).unwrap();
+    });
+}
