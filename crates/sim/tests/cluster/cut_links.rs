@@ -1,6 +1,8 @@
 //! One cut link costs no error and holds nothing up, also for chunks, replicas and commands.
 
-use baton_feed::{Cursor, Reader};
+use std::time::Duration;
+
+use baton_feed::{Cursor, News, Reader};
 use baton_rpc::{CouncilLink, Rpc};
 use baton_sim::name;
 use baton_wire::{
@@ -14,7 +16,7 @@ use baton_world::Verdict;
 use crate::script::*;
 
 /// Long enough for any rebuild of these few files.
-const PATIENT: std::time::Duration = std::time::Duration::from_secs(180);
+const PATIENT: Duration = Duration::from_secs(180);
 
 fn is_safe(status: &Status) -> bool {
     status.safety == Safety::Safe
@@ -97,7 +99,7 @@ fn a_watcher_hears_from_a_shard_round_a_cut() {
                 .await
                 .unwrap()
                 .iter()
-                .all(|it| !matches!(it.news, Some(baton_feed::News::Event(_))))
+                .all(|it| !matches!(it.news, Some(News::Event(_))))
             {}
         };
         assert!(stage.world.timeout(MINUTE, heard).await.is_some(), "no event came round the cut");
@@ -126,16 +128,14 @@ fn a_drain_ends_though_one_of_the_nodes_links_is_cut() {
         for number in 0..40 {
             stage.a.put(ROOT, &name(&format!("f{number}")), 0, big(1)).await.unwrap();
         }
-        let (node, other) = (NodeId(0), NodeId(1));
+        stage.world.sleep(5 * SECOND).await;
+        let node = stage.status().await.nodes.iter().max_by_key(|it| it.stored).unwrap().node;
+        let other = storage_nodes_but(&[node])[0];
         stage.intercept(Verdict::Drop, move |it| {
             (it.from.node, it.to.node, it.to.role) == (node, other, Role::Store)
         });
         stage.ask(SetStanding { node, standing: Standing::Draining }).await.unwrap();
-        let removed = async {
-            while stage.ask(SetStanding { node, standing: Standing::Removed }).await.is_err() {
-                stage.world.sleep(SECOND).await;
-            }
-        };
-        assert!(stage.world.timeout(PATIENT, removed).await.is_some(), "the drain did not end");
+        let drained = stage.until(|it| it.nodes[node.0 as usize].is_drained());
+        assert!(stage.world.timeout(PATIENT, drained).await.is_some(), "the drain did not end");
     });
 }
