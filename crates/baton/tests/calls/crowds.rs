@@ -16,10 +16,10 @@ use crate::{
     common::{Cluster, SHARD_REQUESTS, http_get, within, write_once},
 };
 
-const FEW: usize = 2;
-const MANY: usize = 10;
-/// Twice the mounts may cost 2.5 times as much, and so five times the mounts this.
-const GROWTH_MAX: f64 = 8.4;
+const FEW: usize = 3;
+const MANY: usize = 12;
+/// Twice the mounts may cost 2.5 times as much, and so four times the mounts this.
+const GROWTH_MAX: f64 = 6.25;
 
 /// One mount's part.
 struct Task {
@@ -119,7 +119,11 @@ fn each_renames_its_file_which_all_have_open() {
 #[test]
 fn each_appends_to_a_file_that_all_have_open_for_reading() {
     let append = |task: &Task, _: &File| write_once(&appender(&task.shared()), b"x").unwrap();
-    assert_linear(file, |task| File::open(task.shared()).unwrap(), append);
+    let read = |task: &Task| {
+        let file = File::open(task.shared()).unwrap();
+        file.read_exact_at(&mut [0; 9], 0).map(|()| file).unwrap()
+    };
+    assert_linear(file, read, append);
 }
 
 #[test]
