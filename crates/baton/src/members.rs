@@ -7,7 +7,7 @@ use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_wire::{
-    NodeId,
+    NodeId, SessionId,
     admin::{
         DeclareDead, Denied, Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status,
         WriteOff, WriteOffDisks,
@@ -78,7 +78,7 @@ Examples:
     Evict {
         #[command(flatten)]
         chosen: Chosen,
-        // This frees the node's files after 2 s instead of 10, and starts its rebuild after 2 instead of 60.
+        // This frees the node's files after 2 s instead of 5, and starts its rebuild after 2 instead of 60.
         // It is off because only someone outside can know. See journal/decisions/failover/proof-of-death.md.
         /// The machine is known to be off: do not wait for its lease, and rebuild what it stores now
         #[arg(long)]
@@ -286,7 +286,16 @@ async fn evict(admin: &Admin, node: NodeId) -> Result<()> {
             admin.ask_for_work(&Evict { session }, LEASE).await??;
             println!("Node {node} is fenced: nothing that it had yet to save will be applied.");
         }
-        None => println!("Node {node} has no session, so it holds no locks or tokens."),
+        None => {
+            // Its last may have only just expired.
+            if let Some(info) =
+                admin.map().await?.sessions.get(&node).filter(|it| it.expired_through > 0)
+            {
+                let session = SessionId { node, incarnation: info.expired_through };
+                admin.ask_for_work(&Evict { session }, LEASE).await??;
+            }
+            println!("Node {node} has no session, so it holds no locks or tokens.");
+        }
     }
     Ok(())
 }

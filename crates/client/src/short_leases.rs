@@ -54,7 +54,10 @@ impl Client {
     fn leased(&self, token: &Token) -> Option<Rc<Answer>> {
         let leases = self.0.short_leases.borrow();
         let (answer, until) = leases.answers.get(token)?;
-        (self.0.host.now() < *until && self.window().is_some()).then(|| answer.clone())
+        // The change that is waiting may be of a session that we know to have expired, and its leader does not (I3).
+        let is_current = self.0.session.borrow().expiry <= answer.expiry;
+        (is_current && self.0.host.now() < *until && self.window().is_some())
+            .then(|| answer.clone())
     }
 
     /// An answer with a view of the inode. No mount has its write token.

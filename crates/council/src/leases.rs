@@ -12,8 +12,9 @@ use std::{
 use baton_host::Time;
 use baton_wire::{
     NodeId, SessionId,
+    council::Fenced,
     map::{ClusterMap, NodeInfo},
-    timing::{DRIFT_MARGIN, LEASE, RENEW_EVERY, WINDOW},
+    timing::{DRIFT_MARGIN, FENCE_WAIT, LEASE, RENEW_EVERY, WINDOW},
 };
 
 /// How long after a renewal's arrival its sender may still trust its caches.
@@ -35,6 +36,13 @@ const OVERDUE_MAX: usize = 64;
 const SECOND_CHANCE: Duration = Duration::from_secs(3);
 /// But the chances do not add up, or leaders that each last for less would never expire anyone.
 const SILENCE_MAX: Duration = LEASE.saturating_add(SECOND_CHANCE);
+// Promise 5 holds even beside a shard that never says that it has fenced the dead node.
+const _: () =
+    assert!(SILENCE_MAX.as_millis() + TRUST.as_millis() + FENCE_WAIT.as_millis() < 30_000);
+
+/// The lease of an evicted session, which leaves time for a wait for the shards to follow. Below level 10 no shard
+/// confirms its fence, so the session has a whole lease, and has stopped sending before it expires.
+const EVICTED_LEASE: Duration = Duration::from_secs(5);
 
 /// Beyond so many in one window, a version is dated by a later one.
 const COMMITS_MAX: usize = 32;
@@ -118,8 +126,8 @@ impl Leases {
         silences.filter(|(_, silence)| *silence >= OVERDUE_AFTER).take(OVERDUE_MAX).collect()
     }
 
-    /// Goes on counting where the last leader left off. Only time depends on this: an expiry is
-    /// safe whenever it comes, since it is logged and fenced, and waits out the session's windows.
+    /// Goes on counting where the last leader left off. Only time depends on this: however early an expiry
+    /// comes, it settles only after the session's windows and the shards' [fences](crate::fences).
     pub fn inherit(&mut self, overdue: &Overdue) {
         for (session, silence) in overdue {
             if let Some(lease) = self.sessions.get_mut(session) {
@@ -179,8 +187,7 @@ impl Leases {
         self.sessions.entry(session).or_default().expiring = true;
     }
 
-    /// Stops renewing a session. Unless its mount gives it up and joins again, it must use its lease
-    /// up: until then it, and any shard that is cut off with it, go on with its changes.
+    /// Stops renewing a session. Unless its mount gives it up and joins again, it expires after [`EVICTED_LEASE`].
     pub fn evict(&mut self, session: SessionId) {
         self.sessions.entry(session).or_default().is_evicted = true;
     }
@@ -206,7 +213,9 @@ impl Leases {
                 return !lease.windows.is_empty();
             }
             lease.silence += listened;
-            if !lease.expiring && lease.silence >= LEASE.max(lease.reprieve) {
+            let is_shortened = lease.is_evicted && map.level >= Fenced::LEVEL;
+            let allowed = if is_shortened { EVICTED_LEASE } else { LEASE.max(lease.reprieve) };
+            if !lease.expiring && lease.silence >= allowed {
                 lease.expiring = true;
                 lapsed.push(session);
             }

@@ -10,6 +10,7 @@
 
 mod agent;
 mod confirm;
+mod fences;
 mod founding;
 #[cfg(test)]
 mod fuzz;

@@ -3,7 +3,7 @@
 use baton_rpc::Seed;
 use baton_wire::{
     Address, Level, Life, NodeId, OtherFormat, ReplicaId, ShardId, TrioId, call,
-    council::{Copies, Led, Relay, Unverified},
+    council::{Copies, Fenced, Led, Relay, Unverified},
     map::MapUpdate,
 };
 use bytes::Bytes;
@@ -106,6 +106,9 @@ pub struct Report {
     pub on_probation: Option<Vec<(GroupId, Vec<NodeId>)>>,
     #[serde(with = "baton_wire::Since::<8>")]
     pub lists_lost_changes: bool,
+    /// What the node's shard leaders have said of expiries that have yet to settle.
+    #[serde(with = "baton_wire::Since::<10>")]
+    pub fenced: Vec<Fenced>,
 }
 call!(122, Council, Report => Led<Result<Briefing, Unwelcome>>);
 

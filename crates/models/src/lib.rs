@@ -6,6 +6,7 @@
 //! take it here: `cargo test -p baton-models -- --nocapture` prints a way to go wrong.
 
 pub mod fences;
+pub mod handover;
 pub mod lifetimes;
 pub mod pages;
 pub mod probation;

@@ -109,6 +109,7 @@ impl MapWatch {
         self.0.heard.get() >= Some(time)
     }
 
+    /// The council relies on this to be true within `FENCE_WAIT` of any decision that the map lacks.
     pub fn is_cut_off(&self) -> bool {
         self.0.heard.get().is_none_or(|heard| self.0.rpc.host().now() - heard > CUT_OFF)
     }

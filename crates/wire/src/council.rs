@@ -335,6 +335,19 @@ cast!(112, DiskRolledBack);
 pub struct OnProbation(pub Vec<(ShardId, Vec<NodeId>)>);
 cast!(129, OnProbation);
 
+/// From a shard's leader to its own node's agent, which passes it on to the council: no session that had expired by
+/// this number can change anything on the shard any more, under this leader or a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fenced {
+    pub shard: ShardId,
+    pub expiry: u64,
+}
+cast!(127, Fenced);
+
+impl Fenced {
+    pub const LEVEL: Level = Level(10);
+}
+
 /// Expires the sender's own session, which it will never use again. The reply comes once that is
 /// logged. A transient mount is removed too.
 #[derive(Clone, Debug, Serialize, Deserialize)]

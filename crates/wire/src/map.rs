@@ -33,7 +33,7 @@ pub struct ClusterMap {
     pub trios: BTreeMap<TrioId, TrioInfo>,
     /// How many sessions have expired so far, and how many snapshots have been taken.
     pub expiry: u64,
-    /// The expiries up to this number have settled: their tokens and locks may pass on.
+    /// The expiries up to this number have settled, and no shard takes their sessions' changes: their tokens and locks may pass on.
     pub expiry_settled: u64,
     /// The most bytes a second that each store may copy for repairs and moves.
     pub rebuild_cap: Option<u64>,

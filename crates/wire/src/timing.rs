@@ -18,6 +18,20 @@ pub const LEASE: Duration = Duration::from_secs(10);
 /// takes no more changes.
 pub const CUT_OFF: Duration = Duration::from_secs(8);
 
+/// How long the council waits for a shard's word that it has fenced an expired session. By then the shard's leader
+/// has heard of the expiry or is cut off.
+pub const FENCE_WAIT: Duration = Duration::from_secs(9);
+
+// It outlasts `CUT_OFF` by a slow clock, with time left to commit the last change that was taken.
+const _: () = assert!(
+    FENCE_WAIT.as_millis()
+        >= CUT_OFF.as_millis() * (WINDOW.as_millis() + DRIFT_MARGIN.as_millis())
+            / WINDOW.as_millis()
+            + HOLD.as_millis()
+);
+// A leader that is cut off together with a mount delays that mount's expiry no further.
+const _: () = assert!(FENCE_WAIT.as_millis() + RENEW_EVERY.as_millis() <= LEASE.as_millis());
+
 /// How long a call waits for an unreachable cluster before it fails with `EIO`.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 

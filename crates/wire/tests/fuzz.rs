@@ -21,7 +21,7 @@ fn fuzz_messages() {
         calls!(bytes => acl::WantAcls, acl::DroppedAcls, acl::ReportAcls, acl::DeclareAcls,
             acl::SurveyAcls);
         calls!(bytes => baton_wire::feed::ReadFeed);
-        values!(bytes => council::OnProbation);
+        values!(bytes => council::OnProbation, council::Fenced);
         calls!(bytes => council::DeclareLevel, council::DeclareEndpoint, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => audit::VerifyMetadata, recovery::ListRemains, recovery::Mend,

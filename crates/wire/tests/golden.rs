@@ -125,6 +125,7 @@ fn golden_public_messages() {
         council::StoreLoad,
         council::DiskRolledBack,
         council::OnProbation,
+        council::Fenced,
         quota::WantAccounts,
         shard::Doubt
     ];

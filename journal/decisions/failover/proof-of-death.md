@@ -20,7 +20,7 @@ The report relies on a rule of [lifetimes](../../../docs/coherence.md#lifetimes-
 
 ## An operator's word
 
-`baton evict --dead` expires the session at once, and counts the node as absent for a minute. It is not taken as proof: the window still runs out, so a wrong word costs errors and copying but no promise.
+`baton evict --dead` expires the session at once, and counts the node as absent for a minute. It is not taken as proof: the window still runs out, and the expiry [waits for the shards](../correctness/an-expiry-waits-for-the-shards.md), so a wrong word costs errors and copying but no promise. In 0.4.0 it did not wait for them, and this was false.
 The council refuses it until the node has been silent for a second, which falls within the window anyway. The next report from the node ends the rebuild's claim on it.
 
 Expiring on a refused connection was not built. A reload closes the port too.

@@ -105,6 +105,8 @@ struct Agent {
     seat: RefCell<Option<Seat>>,
     /// What the shard role last said.
     on_probation: RefCell<Option<OnProbation>>,
+    /// The expiry number up to which each shard that is led here has fenced, until that has settled.
+    fenced: RefCell<BTreeMap<ShardId, u64>>,
     space: Cell<Space>,
     lists_lost_changes: Cell<bool>,
     load: RefCell<Option<(StoreLoad, Time)>>,
@@ -130,6 +132,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     agent.serve_dismissals();
     let nudges = agent.listen_for_nudges();
     agent.listen_for_probation(&nudges);
+    agent.listen_for_fences(&nudges);
     let member = async {
         agent.check_in().await?;
         let duties = [
@@ -217,6 +220,7 @@ impl Agent {
             excused,
             seat: RefCell::new(None),
             on_probation: RefCell::new(None),
+            fenced: RefCell::default(),
             space: Cell::new(space),
             lists_lost_changes: Cell::new(false),
             load: RefCell::new(None),

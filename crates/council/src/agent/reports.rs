@@ -2,12 +2,12 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use baton_host::{Signal, race};
+use baton_host::{Signal, Time, race};
 use baton_rpc::introduce;
 use baton_wire::{
     Address, NodeId, Role, TrioId,
     council::{
-        DiskFailed, DiskRolledBack, Nudge, OnProbation, Pulse, StoreLoad, WatchMap, Watched,
+        DiskFailed, DiskRolledBack, Fenced, Nudge, OnProbation, Pulse, StoreLoad, WatchMap, Watched,
     },
     timing::HOLD,
 };
@@ -29,6 +29,10 @@ pub struct Nudges {
     version: Cell<u64>,
     /// The node has something to report that should not wait.
     has_news: Cell<bool>,
+    /// It has a fence to report. That waits for the next report unless the council is in a hurry, so that transient
+    /// mounts come and go without a message more.
+    has_fence: Cell<bool>,
+    hurried_until: Cell<Time>,
     arrived: Signal,
 }
 
@@ -36,6 +40,17 @@ impl Nudges {
     pub fn report_soon(&self) {
         self.has_news.set(true);
         self.arrived.notify();
+    }
+
+    pub fn note_fence(&self) {
+        self.has_fence.set(true);
+        self.arrived.notify();
+    }
+
+    fn is_report_due(&self, have: u64, now: Time) -> bool {
+        self.version.get() > have
+            || self.has_news.get()
+            || self.has_fence.get() && now < self.hurried_until.get()
     }
 }
 
@@ -99,6 +114,7 @@ impl Agent {
             let sent = self.host().now();
             let was_registering = self.is_registering.get();
             nudges.has_news.set(false);
+            nudges.has_fence.set(false);
             let report = self.compose_report(known_trios.as_deref());
             let Some(briefing) = self.link.attempt(&report).await else { continue };
             if report.life < self.life() {
@@ -116,9 +132,8 @@ impl Agent {
             self.heard.set(Some((briefing.leader, sent)));
             self.take_briefing(briefing);
             self.briefed.notify();
-            let behind = nudges
-                .arrived
-                .until(|| nudges.version.get() > self.version() || nudges.has_news.get());
+            let behind =
+                nudges.arrived.until(|| nudges.is_report_due(self.version(), self.host().now()));
             race(behind, self.host().sleep_until(sent + REPORT_EVERY)).await;
             nudges.version.set(0);
         }
@@ -135,6 +150,7 @@ impl Agent {
                     return;
                 }
                 agent.link.suggest(from.node);
+                heard.hurried_until.set(agent.host().now() + REPORT_EVERY);
             }
             heard.version.set(heard.version.get().max(version));
             heard.arrived.notify();
@@ -153,6 +169,24 @@ impl Agent {
                 }
             }
         });
+    }
+
+    pub(super) fn listen_for_fences(self: &Rc<Self>, nudges: &Rc<Nudges>) {
+        let (agent, nudges) = (self.clone(), nudges.clone());
+        self.rpc.listen(move |from, Fenced { shard, expiry }| {
+            if from == (Address { node: agent.host().node(), role: Role::Shard })
+                && agent.fenced.borrow_mut().insert(shard, expiry) != Some(expiry)
+            {
+                nudges.note_fence();
+            }
+        });
+    }
+
+    fn unsettled_fences(&self) -> Vec<Fenced> {
+        let (mut fenced, settled) =
+            (self.fenced.borrow_mut(), self.history.borrow().map().expiry_settled);
+        fenced.retain(|_, expiry| *expiry > settled);
+        fenced.iter().map(|(&shard, &expiry)| Fenced { shard, expiry }).collect()
     }
 
     fn replicas_on_probation(&self) -> Option<Vec<(GroupId, Vec<NodeId>)>> {
@@ -181,6 +215,7 @@ impl Agent {
             on_probation: self.replicas_on_probation(),
             lists_lost_changes: self.lists_lost_changes.get()
                 && self.host().level().get() >= baton_wire::Level(8),
+            fenced: self.unsettled_fences(),
         }
     }
 

@@ -10,6 +10,7 @@ use futures::future::join;
 use super::{Agent, Forever, Trust, disk::blank_identity};
 use crate::{
     Error,
+    fences::ExpiryDates,
     founding::first_seats,
     leader::Leader,
     leases::Commits,
@@ -155,15 +156,16 @@ impl Agent {
             }
         };
         self.introduce_seats(&council);
-        let commits = RefCell::new(Commits::default());
+        let (commits, expiries) = (RefCell::new(Commits::default()), ExpiryDates::default());
         let date_commits = async {
             loop {
                 let version = council.state().map().version;
                 commits.borrow_mut().note(version, self.host().now());
+                expiries.note(council.state().map(), self.host().now());
                 council.until(|state| state.map().version != version).await;
             }
         };
-        let lead = self.lead_when_elected(&group, &council, charter, &commits);
+        let lead = self.lead_when_elected(&group, &council, charter, &commits, &expiries);
         join(join(campaign, pass_on_news), join(date_commits, lead)).await;
     }
 
@@ -189,6 +191,7 @@ impl Agent {
         council: &Rc<Council>,
         charter: Option<Rc<Charter>>,
         commits: &RefCell<Commits>,
+        expiries: &ExpiryDates,
     ) {
         loop {
             group.changed().until(|| group.leading().is_some()).await;
@@ -201,6 +204,7 @@ impl Agent {
                 self.life(),
                 term,
                 &commits.borrow(),
+                expiries.clone(),
             ));
             if self.heard.get().is_some_and(|(_, sent)| self.host().now() - sent < OVERDUE_AGE_MAX)
             {

@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, time::Duration};
 
-use baton_wire::map::ClusterMap;
+use baton_wire::{council::Fenced, map::ClusterMap};
 
 use super::{Agent, Forever, reports::Nudges};
 use crate::{
@@ -22,6 +22,7 @@ pub type StoredMap = (u64, ClusterMap);
 impl Agent {
     pub(super) async fn keep_storing_map(&self, nudges: &Nudges) -> Forever {
         let (mut stored, mut stored_transients, mut due) = (None, None, self.host().now());
+        let mut expiry = 0;
         loop {
             let gap = GAP_MIN.max(GAP_PER_NODE * self.history.borrow().map().nodes.len() as u32);
             let news = self.changed.until(|| self.version() > self.stored_through.get());
@@ -47,6 +48,15 @@ impl Agent {
                 }
             }
             self.stored_through.set(version);
+            // Below that level the acknowledgement of a map stands for the shards' fences.
+            let history = self.history.borrow();
+            let (map, known) = (history.map(), expiry);
+            if map.version == version && map.level < Fenced::LEVEL {
+                expiry = map.expiry;
+                if expiry > known.max(map.expiry_settled) {
+                    nudges.note_fence();
+                }
+            }
         }
     }
 

@@ -75,6 +75,7 @@ impl Leader {
             return Ok(Err(Denied::Needed));
         }
         if allowed.is_err() || current == Some(standing) {
+            self.await_removal(node).await;
             return Ok(allowed);
         }
         if standing == Standing::Draining && !self.others_have_room_for(node) {
@@ -87,7 +88,18 @@ impl Leader {
             self.council.until(|state| state.map().has_expired(last)).await;
         }
         tracing::info!(%node, ?standing, "an operator changed a node's standing");
-        self.log(Command::SetStanding(node, standing)).await
+        let outcome = self.log(Command::SetStanding(node, standing)).await?;
+        self.await_removal(node).await;
+        Ok(outcome)
+    }
+
+    /// If the node has been removed, waits until it can change nothing.
+    async fn await_removal(&self, node: NodeId) {
+        let is_unsettled = |map: &ClusterMap| {
+            map.nodes.get(&node).is_some_and(|it| it.standing == Standing::Removed)
+                && map.sessions.get(&node).is_some_and(|it| it.expiry > map.expiry_settled)
+        };
+        self.council.until(|state| !is_unsettled(state.map())).await;
     }
 
     pub async fn park(
@@ -140,8 +152,8 @@ impl Leader {
         Ok(Ok(()))
     }
 
-    /// A wrong word costs errors and copying, and no promise: an expiry is safe whenever it comes, and it still
-    /// waits out the session's window.
+    /// A wrong word costs errors and copying, and no promise. It spares only the lease: the expiry still waits
+    /// for the session's window and for every shard's [fence](crate::fences).
     pub async fn declare_dead(
         self: Rc<Self>,
         _: NodeId,

@@ -157,6 +157,8 @@ impl Leader {
         }
     }
 
+    /// Whatever a session held passes on by this alone, however it ended. That takes two things: no mount trusts a cache
+    /// that is older than the expiry, and no shard takes the session's changes.
     async fn settle_expiries(&self) {
         loop {
             self.council.until(|state| state.map().expiry > state.map().expiry_settled).await;
@@ -165,8 +167,16 @@ impl Leader {
                 (state.map().expiry, state.map().version)
             };
             self.settle(version).await;
-            if self.commit_quietly(Command::SettleExpiry(number)).await.is_err() {
-                self.host().sleep(TICK).await;
+            let settled = || self.council.state().map().expiry_settled;
+            while settled() < number {
+                let now = self.host().now();
+                let fenced =
+                    self.fences.borrow().through(self.council.state().map(), now).min(number);
+                if fenced <= settled() {
+                    self.host().sleep(SETTLE_POLL).await;
+                } else if self.commit_quietly(Command::SettleExpiry(fenced)).await.is_err() {
+                    self.host().sleep(TICK).await;
+                }
             }
         }
     }

@@ -75,6 +75,7 @@ impl Leader {
     ) -> Answer<Result<Briefing, Unwelcome>> {
         self.check_life(report.life)?;
         let (have, disk) = (report.have, report.stamp.disk);
+        self.fences.borrow_mut().hear(node, have, &report.fenced, self.host().now());
         if self.council.state().admits(node, disk).is_ok() {
             self.roster.borrow_mut().hear(node, report);
         }

@@ -38,6 +38,7 @@ use sessions::Revocations;
 use status::Progress;
 
 use crate::{
+    fences::{ExpiryDates, Fences},
     laggards::Laggards,
     leases::{Commits, Leases, Overdue},
     roster::{Absences, Roster},
@@ -60,6 +61,7 @@ pub struct Leader {
     council: Rc<Council>,
     term: u64,
     leases: RefCell<Leases>,
+    fences: RefCell<Fences>,
     roster: RefCell<Roster>,
     revocations: RefCell<Revocations>,
     crash_loops: RefCell<CrashLoops>,
@@ -101,8 +103,10 @@ impl Leader {
         life: Life,
         term: u64,
         commits: &Commits,
+        expiries: ExpiryDates,
     ) -> Self {
         let leases = RefCell::new(Leases::new(council.state().map(), commits, rpc.host().now()));
+        let fences = RefCell::new(Fences::new(expiries, rpc.host().now()));
         let usage = Cell::new(Roster::default().usage(council.state().map()));
         let (roster, revocations, progress, gathering, settled, awaited, settling, calm_for) =
             Default::default();
@@ -112,6 +116,7 @@ impl Leader {
             council,
             term,
             leases,
+            fences,
             roster,
             revocations,
             crash_loops: RefCell::default(),

@@ -9,7 +9,8 @@
 //! - It vouches only from a map that shows no later term. So a successor announces itself after the expiry, and
 //!   learns of it from the answer before it takes any change.
 //!
-//! `crates/models` checks these rules.
+//! Either way the leader tells the council, which lets nothing of the session pass on until every shard has, or must
+//! be cut off. `crates/models` checks these rules.
 
 use std::{
     cell::{Cell, RefCell},
@@ -18,7 +19,10 @@ use std::{
 
 use baton_consensus::NotLeader;
 use baton_host::{Set, Signal, race};
-use baton_wire::{SessionId, map::ClusterMap, shard::Refusal, transient::QUIET_LEVEL};
+use baton_wire::{
+    Address, Role, SessionId, council::Fenced, map::ClusterMap, shard::Refusal, timing::WINDOW,
+    transient::QUIET_LEVEL,
+};
 use futures::{FutureExt, future::LocalBoxFuture};
 
 use super::Leader;
@@ -64,6 +68,38 @@ impl Leader {
         self.fenced.until(|| self.records().expiries().fenced >= expiry).await;
     }
 
+    /// The council lets a session's locks pass on without a word from a leader that must by now fail this. So call
+    /// it last before proposing for the session: it yields only if it fails.
+    pub(super) async fn check_author(&self, session: SessionId) -> Result<(), Refusal> {
+        if self.map.is_cut_off() {
+            return Err(Refusal::Unavailable);
+        }
+        if self.has_heard_of_expiry(session) {
+            Box::pin(self.log_fences()).await;
+            return Err(Refusal::Fenced);
+        }
+        Ok(())
+    }
+
+    fn has_heard_of_expiry(&self, session: SessionId) -> bool {
+        self.map.get().has_expired(session) && !cfg!(sabotage = "fence")
+    }
+
+    /// A word that is lost costs only time, and is repeated.
+    pub(super) async fn report_fences(self: Rc<Self>) {
+        self.host().level().reached(Fenced::LEVEL).await;
+        let agent = Address { node: self.host().node(), role: Role::Council };
+        loop {
+            self.fenced.until(|| self.known_expiry() > self.map.get().expiry_settled).await;
+            let expiry = self.known_expiry();
+            self.rpc.cast(agent, &Fenced { shard: self.shard, expiry });
+            let _either_way = self
+                .host()
+                .timeout(WINDOW, self.fenced.until(|| self.known_expiry() > expiry))
+                .await;
+        }
+    }
+
     /// Whether the session can no longer use any read token.
     pub(super) fn has_gone(&self, session: SessionId) -> bool {
         let map = self.map.get();
@@ -81,6 +117,10 @@ impl Leader {
 
     /// Call it just before the command enters the log, without yielding.
     pub(super) fn precede(&self, command: &Command) {
+        debug_assert!(
+            !command.author().is_some_and(|it| self.has_heard_of_expiry(it)),
+            "{command:?}"
+        );
         self.enter_owed_fence();
         self.expiries.authors.borrow_mut().extend(command.author());
     }

@@ -126,6 +126,7 @@ impl Leader {
             let views = Footprint { changed: vec![Token::Inode(ino)], ..Footprint::default() };
             self.clear(Sender::keeping_all(asker), &views, &mut pins).await;
         }
+        self.check_author(asker).await?;
         // Even if it is the owner already: a leader that has been deposed must grant nothing.
         self.propose(Command::Own { ino, session: asker, number, yielded }).await?;
         if self.is_granted(asker, ino, number) || self.records().inode(ino).is_none() {

@@ -76,8 +76,9 @@ impl Leader {
                 Step::Bind { was: None, to: Some(_), .. } => is_cramped,
                 _ => self.fitness.room.is_exhausted(self.shard) && !self.can_afford_step(step),
             };
+            self.check_author(session).await?;
             // A new directory then stays on its parent's shard.
-            if self.map.is_cut_off() || is_cramped && intents::is_birth(steps) {
+            if is_cramped && intents::is_birth(steps) {
                 return Err(Refusal::Unavailable);
             }
             let (now, steps) = (self.host().wall_clock(), steps.clone());

@@ -8,6 +8,9 @@
 //! Two rules make that safe (I4). A token's first lease begins only while every request that pins it is waiting in
 //! [`Leader::clear`], and none leaves that while a lease runs. A third ends the wait: leases are extended only while
 //! all of those requests still wait for holders, and by no more than half of what they have waited.
+//!
+//! Unlike the answer to a recall, the end of a lease does not tell the leader which expiries its reader knows of. So a
+//! mount stops using a lease when it hears of one that the answer lacks (I3).
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 

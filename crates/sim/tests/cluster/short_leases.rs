@@ -5,7 +5,8 @@ use std::{cell::Cell, pin::pin, rc::Rc};
 use baton_host::race;
 use baton_sim::{Mount, name};
 use baton_wire::{
-    Ino, Level,
+    Call, Ino, Level, Role,
+    council::{ReportCrash, WatchMap},
     fs::{RenameMode, SetAttr},
     shard::{Ask, Query, Submit},
     token::{InUse, Recall, Refresh},
@@ -13,7 +14,10 @@ use baton_wire::{
 use baton_world::Verdict;
 use futures::future::join;
 
-use crate::script::*;
+use crate::{
+    script::*,
+    trust::{ask_all, session_of, steal},
+};
 
 /// Makes a file that mount `a` holds, and is slow to give back.
 async fn stuck_file(stage: &Stage) -> Ino {
@@ -170,6 +174,30 @@ fn a_lease_that_arrives_after_its_change_has_returned_is_not_used_again() {
             assert_eq!(reader.stat(file).await.unwrap().mode, 0o600);
         };
         join(finish, look).await;
+    });
+}
+
+/// A lease ends with no message, so its leader would never learn what the reader knew (I3).
+#[test]
+fn a_reader_that_hears_of_an_expiry_uses_no_lease_from_a_leader_that_had_not() {
+    play(async |stage| {
+        let crashing = stage.admit().await;
+        stage.mount(crashing).stat(ROOT).await.unwrap();
+        let (file, reader) = (stuck_file(stage).await, &stage.b);
+        let (leader, session) = (stage.leader_of(file).await, session_of(stage, crashing).await);
+        let mut change = pin!(chmod(&stage.c, file));
+        assert!(stage.world.timeout(300 * MILLI, &mut change).await.is_none());
+        stage.intercept(Verdict::Hold, move |it| {
+            it.to.node == A && it.request::<Recall>().is_some()
+                || (it.to.node, it.to.role, it.method()) == (leader, Role::Shard, WatchMap::METHOD)
+        });
+        reader.stat(file).await.unwrap();
+        assert_eq!(stage.requests_of(reader, async { _ = reader.stat(file).await }).await, 0);
+        ask_all(&steal(stage, crashing, Role::Mount), &ReportCrash { session }).await;
+        stage.world.sleep(20 * MILLI).await;
+        assert_eq!(stage.world.timeout(10 * MILLI, reader.stat(file)).await, None);
+        stage.release();
+        change.await;
     });
 }
 
