@@ -67,6 +67,10 @@ pub struct Snapshot {
     pub is_scheduled: bool,
     /// A recovery may have moved its cut.
     pub is_suspect: bool,
+    /// When a scheduled one was taken, in seconds of a clock that never jumps. That keeps the wall clock's time of day,
+    /// and loses the days on which the cluster is off.
+    #[serde(with = "Since::<10>")]
+    pub steady: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,7 +50,7 @@ fn the_level_rises_only_once_every_node_speaks_it_and_then_shuts_older_releases_
 fn the_map_reads_back_from_its_rows_after_changes_that_remove_things() {
     let (mut state, table) = (State::default(), Table::in_memory());
     let (name, taken) = ("nightly".to_owned(), Default::default());
-    let snapshot = Snapshot { name, taken, is_scheduled: true, is_suspect: false };
+    let snapshot = Snapshot { name, taken, is_scheduled: true, is_suspect: false, steady: None };
     let quota = Quota { bytes: Some(1), files: None, is_exceeded: false, top: Default::default() };
     for change in [
         MapChange::Node(WORKSTATION, NodeInfo::default()),

@@ -21,6 +21,9 @@ use crate::{
 
 /// A mount that has been away for longer is taken for dead.
 const ABSENCE_MAX: Duration = Duration::from_secs(3 * 24 * 3600);
+/// The log has the time that is left, since no clock outlasts a leader but the wall clock, which may be wrong. A change of
+/// leader lengthens the wait by no more than this.
+const LOG_AGAIN_AFTER: Duration = Duration::from_secs(3600);
 /// A mount that is in touch names all that it has in this time, with a margin.
 const PERIOD: Duration = KEEP_ALIVE_EVERY.saturating_add(Duration::from_secs(30));
 /// The most inodes that are noted for one mount in a period.
@@ -68,6 +71,7 @@ struct Mount {
     awaited_until: Option<Time>,
     /// The log has its absence, with all that it has named.
     is_logged: bool,
+    logged_at: Time,
     /// It has been in touch in this term, or in one that was handed over, and so has named its open files.
     has_said_all: bool,
 }
@@ -139,10 +143,10 @@ impl Absentees {
 impl Leader {
     /// Call it once the entries of earlier terms have been applied.
     pub(super) fn load_absences(&self) {
-        let (now, today) = (self.host().now(), self.host().wall_clock());
+        let now = self.host().now();
         let mut absentees = self.suspects.absentees.borrow_mut();
-        for (node, Absence { until, inos }) in self.records().absences() {
-            let left = Duration::from_secs(until.saturating_sub(today.secs).max(0) as u64);
+        for (node, Absence { inos, left, .. }) in self.records().absences() {
+            let left = left.unwrap_or(ABSENCE_MAX);
             let mount = absentees.mounts.entry(node).or_default();
             mount.in_use[1].extend(inos);
             (mount.period_began, mount.awaited_until) = (now, Some(now + left.min(ABSENCE_MAX)));
@@ -197,14 +201,17 @@ impl Leader {
             logged.remove(&node);
             return Some(Command::NoteAbsence { node, absence: None });
         }
-        let limit = if self.fitness.room.may_grow(self.shard) { usize::MAX } else { CRAMPED_MAX };
+        let (now, may_grow) = (self.host().now(), self.fitness.room.may_grow(self.shard));
+        let limit = if may_grow { usize::MAX } else { CRAMPED_MAX };
         mounts.iter_mut().find_map(|(&node, mount)| {
-            let left = mount.awaited_until.filter(|_| !mount.is_logged)? - self.host().now();
+            let is_due = !mount.is_logged || may_grow && now - mount.logged_at >= LOG_AGAIN_AFTER;
+            let left = mount.awaited_until.filter(|_| is_due)? - now;
             mount.named().next()?;
-            mount.is_logged = true;
+            (mount.is_logged, mount.logged_at) = (true, now);
             logged.insert(node);
             let until = self.host().wall_clock().secs + left.as_secs() as i64;
-            let absence = Some(Absence { until, inos: mount.named().take(limit).collect() });
+            let left = (self.host().level().get() >= Level(10)).then_some(left);
+            let absence = Some(Absence { until, inos: mount.named().take(limit).collect(), left });
             Some(Command::NoteAbsence { node, absence })
         })
     }

@@ -27,9 +27,12 @@ pub struct Garbage {
 /// What a mount had in use when it fell silent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Absence {
-    /// When it is taken for dead, in seconds of the wall clock.
+    /// When it is taken for dead, in seconds of the wall clock. Only releases below level 10 read it.
     pub until: i64,
     pub inos: Vec<Ino>,
+    /// How much longer it was to be awaited when this was logged.
+    #[serde(with = "baton_wire::Since::<10>")]
+    pub left: Option<std::time::Duration>,
 }
 
 impl Records<'_> {
