@@ -202,14 +202,17 @@ impl Client {
     pub fn take_over(&self, from: Handover) {
         self.0.host.level().learn(Level::SERVED);
         let untold = Map::from_iter(from.losses);
-        for open in from.handles {
-            let unseen = match &from.unseen_losses {
-                Some(unseen) => unseen.get(&open.handle),
-                None => untold.get(&open.ino).filter(|_| !open.access.write),
-            };
-            let file = self.file(open.ino);
+        let unseen_by = |open: &frozen::OpenHandle| match &from.unseen_losses {
+            Some(unseen) => unseen.get(&open.handle).copied(),
+            None => untold.get(&open.ino).copied().filter(|_| !open.access.write),
+        };
+        // Those that are owed a loss come first, so that the others are opened after it.
+        let (owed, rest): (Vec<_>, _) =
+            from.handles.into_iter().partition(|it| unseen_by(it).is_some());
+        for open in owed.into_iter().chain(rest) {
+            let (file, unseen) = (self.file(open.ino), unseen_by(&open));
             let is_spared = from.bystanders.contains(&open.handle);
-            self.0.files.borrow_mut().reopen(file, open.into(), unseen.copied(), is_spared);
+            self.0.files.borrow_mut().reopen(file, open.into(), unseen, is_spared);
         }
         for (handle, seen, before) in from.forfeits {
             if let Ok(open) = self.0.files.borrow().even_if_failed(handle) {

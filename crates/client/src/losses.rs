@@ -67,11 +67,11 @@ impl Open {
         })
     }
 
-    /// Call it for each handle that the node's last process has left. All of a file's losses count as one.
-    pub(crate) fn inherit_loss(&self, unseen: Option<Errno>, is_spared: bool) {
+    /// The node's last process owed this handle a loss. All of a file's losses count as one.
+    pub(crate) fn inherit_loss(&self, cause: Errno, is_spared: bool) {
         self.losses_spared.set(is_spared.into());
-        self.file.losses.update(|(_, cause)| (1, unseen.unwrap_or(cause)));
-        self.losses_before.set(unseen.is_none().into());
+        self.file.losses.set((1, cause));
+        self.losses_before.set(0);
     }
 }
 

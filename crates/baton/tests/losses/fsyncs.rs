@@ -135,6 +135,20 @@ fn a_crash_owes_nothing_for_a_saved_file_whose_writer_had_lost_its_lease() {
 }
 
 #[test]
+fn a_crash_owes_nothing_for_a_closed_file_that_was_being_read_through_a_reload() {
+    let farm = Fault::Crash.farm();
+    let names = ["a", "b", "c", "d"];
+    names.iter().for_each(|name| fs::write(farm.mount(1).join(name), "old").unwrap());
+    let _readers = names.map(|name| reader(&farm, name));
+    farm.run("baton dev reload . 0");
+    names.iter().for_each(|name| fs::write(farm.mount(0).join(name), "saved").unwrap());
+    // The daemon has done with the closes once it has served another call.
+    assert!(!fs::exists(farm.mount(0).join("absent")).unwrap());
+    Fault::Crash.strike(&farm);
+    assert_eq!(names.map(|name| two_fsyncs(&reader(&farm, name))), [SUCCEEDS; 4]);
+}
+
+#[test]
 fn a_crash_just_after_an_unlock_fails_no_writer() {
     let farm = Fault::Crash.farm();
     let (mut log, lock) = (writer(&farm, "log"), writer(&farm, "lock"));
