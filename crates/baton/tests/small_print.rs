@@ -5,13 +5,13 @@ mod common;
 use std::{
     collections::HashSet,
     fs::{self, File},
-    io::{IoSlice, Write},
+    io::{IoSlice, Read, Write},
     mem::MaybeUninit,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
-    process::Command,
+    process::{Command, Stdio},
     thread,
     time::Duration,
 };
@@ -198,6 +198,26 @@ fn a_program_is_busy_again_once_its_writers_node_is_back_in_touch() {
     thread::sleep(Duration::from_secs(1));
     cluster.dev("heal", &[]);
     within(PATIENT, || names.into_iter().all(is_busy).then_some(()));
+}
+
+#[test]
+fn a_program_that_starts_while_its_writers_node_is_paused_is_not_overwritten() {
+    let cluster = Cluster::up();
+    let [there, here] = [4, 3].map(|node| cluster.mount(node).join("tool"));
+    fs::copy("/bin/sleep", &here).unwrap();
+    // A child of ours would wait for the paused node as it closed its copy of the descriptor.
+    let script = format!("exec 3>>{}; echo open; read -r _; echo x >&3", there.display());
+    let (stdin, stdout) = (Stdio::piped(), Stdio::piped());
+    let mut writer =
+        Command::new("bash").args(["-c", &script]).stdin(stdin).stdout(stdout).spawn().unwrap();
+    writer.stdout.take().unwrap().read_exact(&mut [0; 5]).unwrap();
+    cluster.dev("pause", &["4"]);
+    let program = Command::new(&here).arg("60").spawn();
+    cluster.dev("resume", &["4"]);
+    drop(writer.stdin.take());
+    let is_written = writer.wait().unwrap().success();
+    let has_run = program.map(|mut it| it.kill().and_then(|()| it.wait())).is_ok();
+    assert!(!(has_run && is_written), "a running program was written to");
 }
 
 #[test]

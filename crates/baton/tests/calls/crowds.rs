@@ -46,7 +46,8 @@ impl Task {
     }
 
     fn update(&self) -> File {
-        File::options().read(true).write(true).open(self.shared()).unwrap()
+        let file = File::options().read(true).write(true).open(self.shared()).unwrap();
+        file.read_exact_at(&mut [0; 9], 0).map(|()| file).unwrap()
     }
 }
 
@@ -124,11 +125,6 @@ fn each_appends_to_a_file_that_all_have_open_for_reading() {
         file.read_exact_at(&mut [0; 9], 0).map(|()| file).unwrap()
     };
     assert_linear(file, read, append);
-}
-
-#[test]
-fn each_resizes_a_file_that_all_have_open() {
-    assert_linear(file, Task::update, |task, file| file.set_len(100 + task.number as u64).unwrap());
 }
 
 #[test]

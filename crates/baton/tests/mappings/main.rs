@@ -10,6 +10,7 @@ mod gate;
 mod holes;
 mod lapses;
 mod leases;
+mod outages;
 mod refreshes;
 mod sizes;
 mod stores;
