@@ -219,6 +219,7 @@ fn needs_attention(node: &NodeStatus) -> bool {
     node.may_have_last_copies
         || node.is_scrub_overdue()
         || node.info.is_slow
+        || node.votes_in_doubt > 0
         || node.info.stores && (!node.info.is_serving() || node.info.full || is_in_doubt(node))
 }
 
@@ -287,6 +288,11 @@ fn advice(status: &Status) -> Vec<String> {
         about(
             is_in_doubt,
             "some copies do not count yet: the store is comparing or mending them, or does not answer.",
+        ),
+        about(
+            |node| node.votes_in_doubt > 0,
+            "some votes do not count: its replicas are catching up, or get nothing from their leaders. \
+             If that lasts, check that its network passes large packets.",
         ),
         about(
             |node| node.is_sick,
@@ -423,6 +429,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "shards_led": node.shards_led,
             "trios": node.trios,
             "trios_in_doubt": node.trios_in_doubt,
+            "votes_in_doubt": node.votes_in_doubt,
             "may_have_last_copies": node.may_have_last_copies,
             "unverified_seconds": node.unverified.and_then(known_seconds),
             "scrub_overdue": node.is_scrub_overdue(),

@@ -231,6 +231,11 @@ impl<M: Machine> Group<M> {
         Some(awaited.iter().map(|voter| voter.node).collect())
     }
 
+    /// The same, but also some if the replica does not keep up with its leader, and so helps no commit.
+    pub fn lacks_vote(&self) -> Option<Vec<NodeId>> {
+        self.on_probation().or_else(|| self.replica.node.borrow().is_lagging().then(Vec::new))
+    }
+
     /// Tries to hand the lead to that node, or else to the most up-to-date follower. Nothing
     /// happens if it is silent or behind, or within a second of the last try.
     pub fn transfer(&self, to: Option<NodeId>) {

@@ -9,6 +9,7 @@ mod elections;
 mod forks;
 mod hollow;
 mod inbound;
+mod lag;
 mod leading;
 mod pace;
 mod probation;
@@ -68,6 +69,7 @@ pub(crate) struct Node {
     expected: Option<Fingerprint>,
     /// The most that any leader, of this replica's term or an earlier one, has said that it has applied.
     leader_applied: u64,
+    lag: lag::Lag,
 
     ticks: u64,
     election_ticks: usize,
@@ -136,6 +138,7 @@ impl Node {
             is_kept_waiting: Box::new(|_| false),
             expected: None,
             leader_applied: 0,
+            lag: lag::Lag::new(host.now()),
             ticks: 0,
             election_ticks: ELECTION_TICKS.start,
             eager_until: 0,
@@ -181,6 +184,7 @@ impl Node {
         self.ticks += 1;
         self.trim();
         self.serve_probation();
+        self.measure_lag();
         if self.is_leader() {
             self.end_rounds();
             self.tick_as_leader(beat);

@@ -2,7 +2,7 @@
 //! parking promises come from this one count.
 //!
 //! A copy counts only if the map calls it complete and its store vouches for it, and a voter only
-//! once it is past its probation.
+//! while it is past its probation and keeps up with its leader.
 
 use std::collections::BTreeSet;
 

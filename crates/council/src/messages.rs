@@ -101,7 +101,7 @@ pub struct Report {
     pub copies: Option<Copies>,
     /// Likewise.
     pub unverified: Option<Unverified>,
-    /// The replicas that do not vote yet, each with the nodes whose answers it is waiting for.
+    /// The replicas that do not vote yet or do not keep up, each with the nodes whose answers it is waiting for.
     /// `None` while the shard role has not spoken, and so vouches for none of its votes.
     pub on_probation: Option<Vec<(GroupId, Vec<NodeId>)>>,
     #[serde(with = "baton_wire::Since::<8>")]

@@ -101,6 +101,9 @@ pub struct NodeStatus {
     /// Its data directory has something in [`LOST_CHANGES`].
     #[serde(with = "Since::<8>")]
     pub lists_lost_changes: bool,
+    /// Its voters that are not counted, since they are on probation or do not keep up with their leaders.
+    #[serde(with = "Since::<10>")]
+    pub votes_in_doubt: usize,
 }
 
 /// Where a node lists the changes that it held, and that the cluster has gone on without.

@@ -21,5 +21,3 @@ It gives the failures survived without an outage and without loss, the stopping 
 A holder that is leaving goes as soon as the last member is complete. So a trio never counts for more than its members that stay, unless an incoming member is silent.
 
 **How it is tested.** `sim/tests/cluster/claims.rs` parks nodes during a rebuild, a refill and another node's maintenance. It then cuts off as many of the most needed nodes as was promised, later destroys the two most needed disks, and reads every file back each time.
-
-**What is left.** A voter counts if it is in touch and past its probation. Nobody asks whether its log keeps up, so a port that drops large packets goes unseen.

@@ -191,7 +191,7 @@ impl Agent {
 
     fn replicas_on_probation(&self) -> Option<Vec<(GroupId, Vec<NodeId>)>> {
         let shards = self.on_probation.borrow().clone()?.0.into_iter();
-        let seat = self.seat.borrow().as_ref().and_then(|seat| seat.group.on_probation());
+        let seat = self.seat.borrow().as_ref().and_then(|seat| seat.group.lacks_vote());
         let shards = shards.map(|(shard, awaited)| (GroupId::Shard(shard), awaited));
         Some(shards.chain(seat.map(|awaited| (GroupId::Council, awaited))).collect())
     }

@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
-    Address, NodeId, Role, SessionId,
+    Address, Level, NodeId, Role, SessionId,
     admin::{
         Abandon, DeclareDead, Denied, Evict, GetMap, GetStatus, Invite, InviteLimited, Park,
         Safety, SetRebuildCap, SetStanding, Status, WriteOff, WriteOffDisks,
@@ -41,6 +41,9 @@ impl Leader {
             self.host().sleep(HOLD / 3).await;
         }
         let mut status = self.status();
+        if self.host().level().get() < Level(10) {
+            status.nodes.iter_mut().for_each(|row| row.votes_in_doubt = 0);
+        }
         if waited() >= Some(COMMIT_STUCK) {
             if status.safety != Safety::Lost {
                 status.safety = Safety::Unavailable;

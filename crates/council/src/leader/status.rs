@@ -171,6 +171,7 @@ fn node_statuses(
             shards_led: 0,
             trios: 0,
             trios_in_doubt: 0,
+            votes_in_doubt: 0,
             has_reported: roster.trios(node).is_some()
                 && roster.last_report(node).is_some_and(|report| report.copies.is_some()),
             may_have_last_copies: short_trios
@@ -188,6 +189,9 @@ fn node_statuses(
     for (group, seats) in state.groups() {
         for node in unsparable_voters(state, roster, group) {
             count(node, |row| row.restart_would_wait = true);
+        }
+        for node in state.working_voters(group).filter(|it| !roster.vouches_for_vote(*it, group)) {
+            count(node, |row| row.votes_in_doubt += 1);
         }
         let arriving = seats.wanted.iter().filter(|replica| !seats.members.contains(replica));
         for replica in seats.members.iter().chain(arriving) {

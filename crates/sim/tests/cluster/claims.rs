@@ -1,4 +1,4 @@
-//! What parking and maintenance promise is taken at its word: the nodes that would hurt most fail, and
+//! What the status, parking and maintenance promise is taken at its word: the nodes that would hurt most fail, and
 //! every file is read back.
 
 use std::collections::BTreeSet;
@@ -9,10 +9,11 @@ use baton_council::{
 };
 use baton_sim::{Cluster, name};
 use baton_wire::{
-    Ino, NodeId,
+    Address, Ino, NodeId, Role,
     admin::{Denied, Park, Safety, SetRebuildCap, SetStanding},
     map::{Parking, Standing},
 };
+use baton_world::Verdict;
 use bytes::Bytes;
 
 use crate::{
@@ -208,5 +209,32 @@ fn parking_is_given_up_when_too_few_nodes_are_left() {
         cluster.world.sleep(10 * SECOND).await;
         let (map, status) = (cluster.map().await, cluster.status().await);
         assert_eq!(park::readiness(&map, &status, &nodes, parking), Readiness::TooFewNodes);
+    });
+}
+
+#[test]
+fn a_voter_that_gets_no_large_packets_is_not_counted() {
+    play(7, async |Farm { cluster, .. }| {
+        let map = cluster.map().await;
+        let shard = &map.shards[&ROOT.shard()];
+        let mut voters = shard.seats.wanted.iter().map(|it| it.node);
+        let deaf = voters.find(|it| Some(*it) != shard.leader).unwrap();
+        cluster.world.set_filter(move |it| {
+            let is_large = it.packet.head.len() + it.packet.bulk.len() > 1500;
+            let is_shards = it.to == Address { node: deaf, role: Role::Shard };
+            if is_large && is_shards { Verdict::Drop } else { Verdict::Pass }
+        });
+        let mount = cluster.mount(cluster.add(None));
+        mount.put(ROOT, &name("inline"), 0, vec![1; 3000].into()).await.unwrap();
+        cluster.world.sleep(15 * SECOND).await;
+        for _ in 0..30 {
+            let status = cluster.status().await;
+            assert_eq!(status.safety, Safety::Degraded);
+            let doubted = status.nodes.iter().filter(|it| it.votes_in_doubt > 0).map(|it| it.node);
+            assert_eq!(Vec::from_iter(doubted), [deaf]);
+            cluster.world.sleep(SECOND).await;
+        }
+        cluster.world.clear_filter();
+        cluster.until(|status| status.safety == Safety::Safe).await;
     });
 }
