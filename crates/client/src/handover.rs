@@ -119,7 +119,7 @@ fn assume_forfeits(
 
 impl Client {
     /// Starts committing every buffer, and returning its write token. True if nothing is left to
-    /// do: no write is unsaved, and no change is unanswered.
+    /// do: no write is unsaved, and no change is unanswered. It visits every open file.
     pub fn save_all(&self) -> bool {
         let files = self.0.files.borrow().all();
         files.iter().for_each(|file| self.give_back(file));

@@ -23,7 +23,6 @@ use std::{
     os::{fd::AsFd, unix::ffi::OsStrExt},
     path::{Component, Path, PathBuf},
     rc::Rc,
-    time::Duration,
 };
 
 use baton_client::{Client, NoKernel};
@@ -46,8 +45,6 @@ use crate::{
     Options, Order,
     life::{HANDOVER_LIMIT, LEAVE_LIMIT, announce_stops, await_ending, halt, next},
 };
-
-const REST_POLL: Duration = Duration::from_millis(1);
 
 /// What makes a node a gateway.
 #[derive(Clone, Debug)]
@@ -187,8 +184,9 @@ async fn hand_over(server: &Server) -> io::Result<()> {
     let (client, host) = (&server.client, server.host());
     let at_rest = async {
         client.stop_caching().await;
-        while !(server.is_at_rest() && client.save_all()) {
-            host.sleep(REST_POLL).await;
+        let mut looks = crate::looks::Looks::new(host);
+        while !looks.look(|| server.is_at_rest() && client.save_all()) {
+            looks.pause().await;
         }
     };
     host.timeout(HANDOVER_LIMIT, at_rest).await.map_err(|_| {

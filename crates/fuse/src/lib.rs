@@ -32,6 +32,7 @@ mod follow;
 mod handover;
 mod life;
 mod link;
+mod looks;
 mod ops;
 mod probes;
 mod session;

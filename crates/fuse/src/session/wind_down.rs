@@ -21,9 +21,8 @@ use baton_wire::Ino;
 use bytes::Bytes;
 
 use super::{Server, Session};
-use crate::{barrier::Barriers, deadline::Deadline, ops::Gatekeeper};
+use crate::{barrier::Barriers, deadline::Deadline, looks::Looks, ops::Gatekeeper};
 
-const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// How long requests stay parked while one of our threads may be waiting for them.
 const PARKED_BRIEFLY: Duration = Duration::from_millis(20);
 /// The same for faults. One that is let through costs another last yield, and most purges go round them.
@@ -75,15 +74,16 @@ impl Session {
         let mut progress = (0, saved);
         // One for each of the faults, so that purges go round their pages.
         let mut held = Vec::new();
+        let mut looks = Looks::new(host);
         self.server.take_from_gate(Some(0));
         tracing::debug!("the kernel caches nothing; new calls now wait");
         loop {
-            if let Either::Left(ended) = race(self.read(true), host.sleep(LOOK_EVERY)).await {
+            if let Either::Left(ended) = race(self.read(true), looks.pause()).await {
                 return unmounted(ended);
             }
             let new = self.faults[held.len()..].iter();
             held.extend(new.map(|it| caches.hold_read(it.ino, it.pages.clone())));
-            let Some(obstacle) = self.obstacle() else { return Ok(()) };
+            let Some(obstacle) = looks.look(|| self.obstacle()) else { return Ok(()) };
             if deadline.has_passed(host.now(), saved) {
                 return too_long(obstacle);
             }

@@ -85,3 +85,23 @@ fn a_mount_cannot_end_another_nodes_session() {
         assert_eq!(s.expiries().await, 0);
     });
 }
+
+#[test]
+fn a_reload_returns_thousands_of_write_tokens_in_few_changes() {
+    const FILES: u64 = 2000;
+    play_once(0, async |s| {
+        let mut files = Vec::new();
+        for number in 0..FILES {
+            files.push(s.a.create(ROOT, &name(&number.to_string()), 0).await.unwrap().0);
+        }
+        s.world.reset_counters();
+        s.reload(A, 100 * MILLI).await;
+        let changes =
+            s.world.counters().requests[&<baton_wire::shard::Submit as baton_wire::Call>::METHOD];
+        assert!(changes < FILES / 10, "{changes}");
+        s.world.kill(A);
+        s.world.sleep(5 * SECOND).await;
+        let reads = futures::future::try_join_all(files.iter().map(|ino| s.b.get(*ino)));
+        s.within(4 * SECOND, reads).await.unwrap();
+    });
+}
