@@ -18,6 +18,16 @@ const WHEN_CUT_OFF: Duration = Duration::from_millis(1200);
 const LONG_CUT_OFF: Duration = PATIENCE.saturating_add(WHEN_CUT_OFF);
 const WHEN_LONG_CUT_OFF: Duration = Duration::from_millis(100);
 
+/// Time passes this many times more slowly for a starved mount, whose waits are mostly for its own thread.
+const STARVED_DIVISOR: u32 = 40;
+
+impl Client {
+    /// How much of a wait counts against the cluster.
+    pub(crate) fn clusters_part_of(&self, wait: Duration) -> Duration {
+        Patience::countable(wait) / if self.is_starved() { STARVED_DIVISOR } else { 1 }
+    }
+}
+
 pub(crate) struct Patience<'a> {
     client: &'a Client,
     checked: Option<Time>,
@@ -41,7 +51,7 @@ impl<'a> Patience<'a> {
     /// Counts the time since the previous check, and fails if there has been too much.
     pub(crate) fn check(&mut self, waiting_for: impl std::fmt::Display) -> Result<()> {
         let now = self.client.0.host.now();
-        self.waited += Self::countable(now - self.checked.replace(now).unwrap_or(now));
+        self.waited += self.client.clusters_part_of(now - self.checked.replace(now).unwrap_or(now));
         let unanswered = self.client.0.session.borrow().unanswered;
         let cut_off = unanswered >= PATIENCE;
         let limit = match cut_off {

@@ -247,6 +247,7 @@ impl Client {
             while self.session_is(id) {
                 self.renew(id).await;
             }
+            self.0.host.keep_alive(None);
         }
     }
 
@@ -345,6 +346,7 @@ impl Client {
         let acknowledged = self.0.session.borrow().acknowledged;
         let (have, lag) = (self.0.map.get().version, self.lag());
         let renew = Renew { session: id, have, acknowledged, lag };
+        self.renew_while_late(renew.clone());
         let (council, asks) = (self.0.map.council(), self.must_ask_for_window(id));
         let renewal = match asks {
             true => self.timing_silence(council.attempt(&RenewWithWindow(renew))).await,
@@ -402,7 +404,7 @@ impl Client {
     async fn timing_silence<T>(&self, attempt: impl Future<Output = Option<T>>) -> Option<T> {
         let began = self.0.host.now();
         let reply = attempt.await;
-        let waited = Patience::countable(self.0.host.now() - began);
+        let waited = self.clusters_part_of(self.0.host.now() - began);
         let mut session = self.0.session.borrow_mut();
         session.unanswered = match reply {
             Some(_) => Duration::ZERO,

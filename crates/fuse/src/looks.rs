@@ -31,3 +31,29 @@ impl<'a> Looks<'a> {
         self.host.sleep(PAUSE_MIN.max(self.last_took * PAUSE_FACTOR)).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_os::{Authority, Identity, Machine, Rights};
+    use baton_wire::{NodeId, Role};
+
+    use super::*;
+
+    #[test]
+    fn a_long_look_leaves_most_of_the_time_to_other_work() {
+        const LOOK: Duration = Duration::from_millis(30);
+        let identity = Identity { node: NodeId(0), rights: Rights::Storage };
+        let credentials = Authority::generate().unwrap().issue(identity).unwrap();
+        let paused = Machine::without_disk(&credentials).unwrap().run(Role::Mount, async |host| {
+            let mut looks = Looks::new(&host);
+            looks.look(|| {
+                let until = host.cpu_time() + LOOK;
+                while host.cpu_time() < until {}
+            });
+            let began = host.now();
+            looks.pause().await;
+            host.now() - began
+        });
+        assert!(paused.unwrap() > LOOK * 8);
+    }
+}

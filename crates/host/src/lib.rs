@@ -16,7 +16,7 @@ mod time;
 pub use disk::{Disk, File, Space};
 pub use host::{Elapsed, Host, Platform, Task};
 pub use level::ClusterLevel;
-pub use net::{BACKLOG_AFTER, NetEvent, PACKET_MAX, Packet, Prepared};
+pub use net::{BACKLOG_AFTER, KeepAlive, NetEvent, PACKET_MAX, Packet, Prepared};
 pub use panic::{contain_panic, is_panic_contained};
 pub use sync::{Either, Gate, Permit, Signal, race};
 pub use time::Time;

@@ -29,3 +29,10 @@ pub enum NetEvent {
     /// is cut off or paused causes no event at all.
     Unreachable(Address),
 }
+
+/// A sign of life for a role whose thread is late.
+pub struct KeepAlive {
+    pub to: Address,
+    /// It is told how long ago the role left it, and how much CPU time the role's thread has had since.
+    pub make: Box<dyn Fn(Duration, Duration) -> Packet + Send>,
+}

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{ClusterLevel, Disk, NetEvent, Packet, Platform, Prepared, Time};
+use baton_host::{ClusterLevel, Disk, KeepAlive, NetEvent, Packet, Platform, Prepared, Time};
 use baton_wire::{Address, NodeId, Role, fs::Timestamp, transient::Forgotten};
 use futures::future::LocalBoxFuture;
 
@@ -120,6 +120,10 @@ impl Platform for OsPlatform {
 
     fn forget(&self, forgotten: Forgotten) {
         self.switch.forget(forgotten);
+    }
+
+    fn keep_alive(&self, with: Option<KeepAlive>) {
+        self.switch.keep_alive(with);
     }
 
     fn backlogs(&self) -> Vec<(Address, Time)> {

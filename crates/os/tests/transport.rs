@@ -425,3 +425,34 @@ fn a_slow_stores_backlog_is_seen_to_move() {
     });
     assert_eq!(result.unwrap(), Ok(()));
 }
+
+#[test]
+fn a_role_that_never_yields_is_still_heard_from() {
+    let authority = Authority::generate().unwrap();
+    let council = machine(&authority, SERVER.0, Rights::Storage);
+    let ((address, _port), (heard, signs)) = (listen(&council), channel());
+    let _role = council.spawn(Role::Council, async move |host| {
+        host.on_net_event(Box::new(move |event| {
+            if let NetEvent::Packet { packet, .. } = event {
+                let _test_may_be_over = heard.send(packet.head);
+            }
+        }));
+        pending::<()>().await
+    });
+    let result = machine(&authority, 1, Rights::Storage).run(Role::Mount, async |host| {
+        host.introduce(SERVER, &address.to_string());
+        let (to, began) = (Address { node: SERVER, role: Role::Council }, host.now());
+        while signs.try_recv().is_err() {
+            host.send(to, Packet::default());
+            host.sleep(Duration::from_millis(10)).await;
+        }
+        // This one is left in the queue.
+        host.send(to, Packet::default());
+        let make = Box::new(|_, _| Packet { head: "alive".into(), ..Packet::default() });
+        host.keep_alive(Some(baton_host::KeepAlive { to, make }));
+        while !signs.try_recv().is_ok_and(|it| it == "alive") {
+            assert!(host.now() - began < PATIENT);
+        }
+    });
+    result.unwrap();
+}

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Map, Signal, Time, race};
+use baton_host::{Either, KeepAlive, Map, Signal, Time, race};
 use baton_wire::{
     Call, Level, NodeId,
     council::{Led, Redirect, Relay},
@@ -41,6 +41,10 @@ struct Link {
     candidates: RefCell<Vec<NodeId>>,
     route: Cell<Option<Route>>,
     last_leader: Cell<Option<NodeId>>,
+    /// The way by which a leader was last heard from.
+    proven: Cell<Option<Route>>,
+    /// What is added to each attempt, since this role's own thread is late.
+    slack: Cell<Duration>,
     /// The nodes that failed to answer when they were last asked.
     failures: RefCell<Map<NodeId, Failure>>,
     /// The last node that pointed to a leader, and so the first to ask when that one fails.
@@ -74,6 +78,8 @@ impl CouncilLink {
             candidates,
             route,
             last_leader,
+            proven: Cell::default(),
+            slack: Cell::default(),
             failures,
             guide,
             rerouted,
@@ -105,8 +111,34 @@ impl CouncilLink {
     pub fn suggest(&self, leader: NodeId) {
         let direct = Some(Route::Direct(leader));
         if self.avoided_until(leader).is_none() && self.0.route.replace(direct) != direct {
+            self.0.proven.set(direct);
             self.0.rerouted.notify();
         }
+    }
+
+    /// Waits this much longer for each answer, so that the caller's own lateness does not turn it away from the leader.
+    pub fn set_slack(&self, slack: Duration) {
+        self.0.slack.set(slack);
+    }
+
+    /// Has the request repeated for as long as this role's thread is too late to call this again.
+    pub fn keep_alive<C: Call>(&self, request: impl Fn(Duration, Duration) -> C + Send + 'static) {
+        let (rpc, level) = (&self.0.rpc, self.0.rpc.host().level().get());
+        let keep_alive = self.0.proven.get().map(|route| match route {
+            Route::Direct(node) => rpc.keep_alive(node, request),
+            Route::Through { seat, .. } => rpc.keep_alive(seat, move |took, used| Relay {
+                method: C::METHOD,
+                request: level.encode(&request(took, used)).into(),
+            }),
+        });
+        // With slack, asking every seat in turn can take longer than a lease.
+        if let Some(KeepAlive { to, make }) = &keep_alive
+            && !self.0.slack.get().is_zero()
+            && self.0.route.get() != self.0.proven.get()
+        {
+            rpc.host().send(*to, make(Duration::ZERO, Duration::ZERO));
+        }
+        rpc.host().keep_alive(keep_alive);
     }
 
     /// The leader that gave the last answer, if that came directly.
@@ -142,6 +174,7 @@ impl CouncilLink {
             match reply {
                 Some(Ok(reply)) => {
                     self.0.last_leader.set((route == Route::Direct(node)).then_some(node));
+                    self.0.proven.set(Some(route));
                     return Some(reply);
                 }
                 Some(Err(Redirect::Working)) => return None,
@@ -165,7 +198,7 @@ impl CouncilLink {
         seat: NodeId,
         request: &C,
     ) -> Option<T> {
-        self.relay(seat, request, SHORT_ATTEMPT).await.ok()??.ok()
+        self.relay(seat, request, SHORT_ATTEMPT + self.0.slack.get()).await.ok()??.ok()
     }
 
     async fn relay<C: Call>(
@@ -180,10 +213,10 @@ impl CouncilLink {
     }
 
     async fn send<C: Call>(&self, route: Route, request: &C) -> Option<C::Reply> {
-        let rpc = &self.0.rpc;
+        let (rpc, timeout) = (&self.0.rpc, ATTEMPT + self.0.slack.get());
         let (node, reply) = match route {
-            Route::Direct(node) => (node, rpc.call(node, request, ATTEMPT).await.map(Some)),
-            Route::Through { seat, .. } => (seat, self.relay(seat, request, ATTEMPT).await),
+            Route::Direct(node) => (node, rpc.call(node, request, timeout).await.map(Some)),
+            Route::Through { seat, .. } => (seat, self.relay(seat, request, timeout).await),
         };
         let mut failures = self.0.failures.borrow_mut();
         let detour = if failures.remove(&node).is_some() { DETOUR } else { FIRST_DETOUR };

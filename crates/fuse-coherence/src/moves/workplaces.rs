@@ -1,13 +1,29 @@
 //! The directories that programs work in, as `/proc` shows them. They are checked for moves that nobody
 //! has pushed, because this mount was out of touch or the mover has failed.
 
-use std::rc::Rc;
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use baton_fuse_sys::{processes, stack};
-use baton_host::Set;
+use baton_host::{Gate, Set};
 use baton_wire::Ino;
 
 use crate::Caches;
+
+pub(crate) struct Surveys {
+    turn: Gate,
+    begun: Cell<u64>,
+    /// The number of the last one to have ended, and what it found.
+    latest: RefCell<(u64, Vec<Ino>)>,
+}
+
+impl Default for Surveys {
+    fn default() -> Self {
+        Self { turn: Gate::new(1), begun: Cell::default(), latest: RefCell::default() }
+    }
+}
 
 impl Caches {
     /// The directories that threads work in or below.
@@ -33,7 +49,20 @@ impl Caches {
         self.working_directories().await.contains(&ino)
     }
 
+    /// A survey reads every thread of the machine. So all who ask during one share the next.
     async fn working_directories(&self) -> Vec<Ino> {
+        let Surveys { turn, begun, latest } = &self.surveys;
+        let begun_before = begun.get();
+        let _turn = turn.enter(1).await;
+        if latest.borrow().0 <= begun_before {
+            begun.update(|count| count + 1);
+            let found = self.survey().await;
+            latest.replace((begun.get(), found));
+        }
+        latest.borrow().1.clone()
+    }
+
+    async fn survey(&self) -> Vec<Ino> {
         let connection = self.watch.borrow().connection();
         match self.survey_threads.run(move |_| processes::working_directories(connection)).await {
             Some(Ok(found)) => found,

@@ -1,13 +1,13 @@
 //! Lets a thread other than the role's send a small packet on an open connection.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, MutexGuard, Weak},
     task::{Context, Waker},
 };
 
 use baton_host::Packet;
 
-use super::{lane::Lane, link::SendQueue};
+use super::{lane::Lane, link::SendQueue, stream::Stream};
 
 #[derive(Clone)]
 pub(super) struct Shortcut {
@@ -22,9 +22,23 @@ impl Shortcut {
     pub(super) fn send(&self, packet: Packet) -> Result<(), Packet> {
         let lane = self.lane.upgrade();
         let stream = lane.as_deref().and_then(Lane::try_stream);
-        let Some(mut stream) = stream.filter(|it| !it.is_closing && it.queued() == 0) else {
+        let Some(stream) = stream.filter(|it| !it.is_closing && it.queued() == 0) else {
             return Err(packet);
         };
+        self.send_on(stream, packet);
+        Ok(())
+    }
+
+    /// Sends it with all that the role has queued. It is lost if the connection is closing, or has no room.
+    pub(super) fn send_behind(&self, packet: Packet) {
+        let Some(lane) = self.lane.upgrade() else { return };
+        let stream = lane.stream();
+        if !stream.is_closing && stream.is_flushed() {
+            self.send_on(stream, packet);
+        }
+    }
+
+    fn send_on(&self, mut stream: MutexGuard<'_, Stream>, packet: Packet) {
         self.queue.push(packet);
         // If the socket is full, it is the pump that is woken when there is room.
         let needs_pump = stream.poll_send(&mut Context::from_waker(&self.pump)).is_ready();
@@ -32,6 +46,5 @@ impl Shortcut {
         if needs_pump {
             self.pump.wake_by_ref();
         }
-        Ok(())
     }
 }

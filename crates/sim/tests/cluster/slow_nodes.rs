@@ -15,12 +15,16 @@ use crate::script::*;
 
 /// The nodes run for 10 ms in each 150, until the result is dropped.
 fn starve(s: &Stage, nodes: &[NodeId]) -> Rc<()> {
+    starve_in_pauses_of(140 * MILLI, s, nodes)
+}
+
+fn starve_in_pauses_of(pause: std::time::Duration, s: &Stage, nodes: &[NodeId]) -> Rc<()> {
     let (world, nodes, lasts) = (s.world.clone(), nodes.to_vec(), Rc::new(()));
     let starving = Rc::downgrade(&lasts);
     s.world.spawn(async move {
         while starving.upgrade().is_some() {
             nodes.iter().for_each(|node| world.pause(*node));
-            world.sleep(140 * MILLI).await;
+            world.sleep(pause).await;
             nodes.iter().for_each(|node| world.resume(*node));
             world.sleep(10 * MILLI).await;
         }
@@ -192,5 +196,25 @@ fn nobody_is_set_aside_at_level_8() {
         let _starving = starve(s, &[A]);
         s.world.sleep(10 * SECOND).await;
         assert_eq!(slow_nodes(s).await, []);
+    });
+}
+
+#[test]
+fn a_starved_mount_whose_answers_come_late_gives_no_error() {
+    play(async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
+        s.a.lock(handle, whole_file(1, LockMode::Exclusive), SECOND).await.unwrap();
+        let _starving = starve_in_pauses_of(490 * MILLI, s, &[A]);
+        s.world.sleep(5 * SECOND).await;
+        // As if they lay in the mount's own queue.
+        s.intercept(Verdict::Hold, |it| it.to.node == A && it.is_reply());
+        s.world.sleep(10 * SECOND).await;
+        let save = async { s.a.write(ino, handle, 0, big(1)).await.and(s.a.sync(handle).await) };
+        let catch_up = async {
+            s.world.sleep(MINUTE).await;
+            s.release();
+        };
+        assert_eq!(futures::future::join(save, catch_up).await.0, Ok(()));
+        assert_eq!(s.expiries().await, 0);
     });
 }

@@ -16,7 +16,7 @@ use baton_host::{Task, race};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name},
-    timing::{PUSH_LIMIT, SURVEY_EVERY},
+    timing::{PUSH_LIMIT, RENEW_EVERY, SURVEY_EVERY},
 };
 use futures::{StreamExt, future::join_all, stream};
 
@@ -24,6 +24,8 @@ use super::parents::{DEPTH_MAX, RETRY_AFTER, SAME_MOVE_TRIES, path_along};
 use crate::ops::{Filesystem, Result};
 
 const RETRY_MAX: Duration = Duration::from_millis(100);
+/// A starved daemon rests for this many times as long as a survey took.
+const STARVED_REST: u32 = 9;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// The number and version of each directory on a path. While they stay the same, none has moved.
@@ -41,13 +43,19 @@ impl Filesystem {
     /// Makes up for the pushes that never came.
     async fn survey(&self) {
         loop {
+            let began = self.host().now();
             // Also those that we believe in place. A lookup that failed has made the kernel drop the name.
             self.caches
                 .workplaces()
                 .await
                 .into_iter()
                 .for_each(|ino| self.caches.start_following(ino));
+            let rested = self.host().now() + (self.host().now() - began) * STARVED_REST;
             race(self.caches.workplaces_doubted(), self.host().sleep(SURVEY_EVERY)).await;
+            // Each late renewal asks for another survey, which would make the next one later still.
+            while self.client.is_starved() && self.host().now() < rested {
+                self.host().sleep(RENEW_EVERY).await;
+            }
         }
     }
 
