@@ -27,7 +27,7 @@ The recorders cannot see clock faults, damaged disks, scale, security or the adm
 | K8 | `getcwd` is old on a node that is out of touch. Beside two failures it was old on a healthy node too, for 2.4 s. |
 | Long waits | On overloaded cores, a healthy node's move of a directory often takes over 4 s, even with no fault. The longest took 10.2 s. |
 | K3 | On a node that is out of touch, `copy_file_range` from beyond the old end gives `EPERM`. |
-| A short read | If its own node is cut off or killed during a `read` or `sendfile`, the call can [return what it has so far](../../docs/departures.md#other-departures-from-posix). The bytes are right, but they end before the file does. |
+| A short read | If its own node is cut off or killed during a `read` or `sendfile`, the call can [return what it has so far](../../docs/departures.md). The bytes are right, but they end before the file does. |
 
 A verdict names only some of the [known issues](../../docs/known-issues.md) that break its row. **Held** means only that those runs saw no breach. **Broken** names the run that saw one, or says *open* for one of the known issues or the [departures](../../docs/departures.md), however narrow. Most of those have a test in
 [expected-failures.txt](../../expected-failures.txt). **Not checked** means that these runs do not test the row, whatever the repository's own tests do. Ids such as C1 or K3 are bugs, each with a

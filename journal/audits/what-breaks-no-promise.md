@@ -1,7 +1,7 @@
 # Open bugs that break no promise
 
 A dozen open bugs were said to be neither a loss nor a wrong answer under the studio's requirements. A reviewer who had not made those arguments (a model) checked each against the requirements, the manual pages and, where it could, a run.
-Those that held are now [departures](../../docs/departures.md) or [limits](../../docs/limits.md), and their tests stay as expected failures. The runs were on ext4 under Linux 7.3, on four busy cores.
+Those that held became departures or limits in 0.4.0. That mended nothing, so they are back among the [known issues](../../docs/known-issues.md). The runs were on ext4 under Linux 7.3, on four busy cores.
 
 | Bug | Verdict | Evidence |
 |---|---|---|

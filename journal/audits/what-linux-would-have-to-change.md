@@ -1,6 +1,6 @@
 # What Linux would have to change
 
-Some [departures](../../docs/departures.md#what-linux-decides-without-asking) are settled inside the kernel, which asks the daemon nothing. A reviewer who had not made those arguments (a model) read each in the source of Debian's Linux 6.12.124.
+Some [open bugs](../../docs/known-issues.md) are settled inside the kernel, which asks the daemon nothing. A reviewer who had not made those arguments (a model) read each in the source of Debian's Linux 6.12.124.
 Their tests still fail on 7.3, whose source was not read. None of these changes has been built, and the sizes are estimates.
 
 | Bug | Why the daemon cannot mend it | The change | Lines |
