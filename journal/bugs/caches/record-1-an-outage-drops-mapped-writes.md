@@ -8,4 +8,4 @@
 
 **Fix to try.** Keep the patch in the client, and retry it for as long as the session lasts, as for buffered writes.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `outages::a_store_outlasts_an_outage_that_its_session_does`, in the suite `mappings`.

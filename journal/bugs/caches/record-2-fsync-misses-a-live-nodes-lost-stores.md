@@ -8,4 +8,4 @@
 
 **Fix to try.** Log a forfeit when pages are lost, and fail `SaveStores` until it is logged.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `outages::another_nodes_fsync_does_not_succeed_with_such_a_store_dropped`, in the suite `mappings`.

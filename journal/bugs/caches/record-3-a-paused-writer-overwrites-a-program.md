@@ -8,4 +8,4 @@
 
 **Fix to try.** After a revocation, have a mount ask again before its next write to a file with an `x` bit, and refuse the write if the program runs.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `a_program_that_starts_while_its_writers_node_is_paused_is_not_overwritten`, in the suite `small_print`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Count forfeits of pages apart from those of write tokens. Set `is_heeded` again when the `Watch` after a revocation shows no other writer.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `outages::a_pause_that_is_long_over_does_not_make_another_mappers_death_an_error`, in the suite `mappings`.

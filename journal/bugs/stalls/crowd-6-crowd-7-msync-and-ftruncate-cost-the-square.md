@@ -8,4 +8,4 @@
 
 **Fix to try.** As for [farm-4](farm-4-a-lock-passes-slowly-in-a-crowd.md).
 
-**Tests,** which are expected to fail: `crowds::each_stores_into_a_mapping_of_a_file_that_all_have_open`, in the suite `calls`; `crowds::each_resizes_a_file_that_all_have_open`, in the suite `calls`.
+**Test,** which is expected to fail: `crowds::each_stores_into_a_mapping_of_a_file_that_all_have_open`, in the suite `calls`.
