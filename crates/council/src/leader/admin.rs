@@ -71,6 +71,10 @@ impl Leader {
             self.await_roll_call().await;
         }
         self.confirm().await?;
+        // A transient mount can be forgotten between two copies of the request that removed it.
+        if standing == Standing::Removed && self.council.state().map().has_forgotten(node) {
+            return Ok(Ok(()));
+        }
         let current = self.council.state().map().nodes.get(&node).map(|info| info.standing);
         let allowed = may_take_standing(&self.council.state(), node, standing);
         // Also if it is in maintenance already, since whoever asks again is about to stop it.
