@@ -52,6 +52,11 @@ use crate::{
     view::Base,
 };
 
+/// With less than this free or in its ballast, a disk may be unable to save one entry...
+const SHORT_BELOW: u64 = 2 << 20;
+/// ...and with less than this, to write anything.
+const SPENT_BELOW: u64 = 256 << 10;
+
 /// One replica, running or not.
 pub(crate) struct Stored {
     pub group: u32,
@@ -64,6 +69,8 @@ pub(crate) struct Store {
     pub config: Config,
     pub health: Health,
     pub room: Cell<Room>,
+    /// The disk had next to nothing free when the store was opened.
+    began_short: bool,
     starved_ticks: Cell<u32>,
     host: Host,
     groups: RefCell<BTreeMap<u32, Rc<Stored>>>,
@@ -120,14 +127,26 @@ impl Stored {
     }
 }
 
+/// Gives the free pages of a state file that is not open yet back to a disk that has no byte left. A checkpoint that ran
+/// out of room still has all that it took, and every role on the disk may need some.
+pub async fn give_back_room(host: &Host, dir: &str, config: &Config) {
+    // This reads only counts that the kernel has in memory.
+    let free = host.disk().space().map_or(u64::MAX, |space| space.free);
+    if free < SPENT_BELOW {
+        let (directory, marker) =
+            (Directory::new(host, dir, config), [host.random(), host.random()]);
+        let is_spent =
+            move |directory: &Directory| free + directory.disk.held_ballast() < SPENT_BELOW;
+        let trimming = host.blocking(move || is_spent(&directory).then(|| directory.trim(marker)));
+        if let Some(Err(error)) = trimming.await {
+            tracing::debug!(%error, "the state file was not trimmed, and opening it will say why");
+        }
+    }
+}
+
 impl Store {
     pub async fn open(host: Host, dir: &str, config: Config) -> Result<Rc<Self>, Error> {
-        let directory = Directory {
-            disk: host.disk(),
-            path: dir.to_owned(),
-            cache_bytes: config.cache_bytes,
-            allocated_ahead: config.allocated_ahead,
-        };
+        let directory = Directory::new(&host, dir, &config);
         // Odd, so that zeros never look like a frame.
         let (place, fresh_id) = (directory.clone(), host.random() | 1);
         let level = host.level().get();
@@ -164,7 +183,8 @@ impl Store {
             arriving: RefCell::default(),
             has_garbage: Cell::new(false),
             contents: Cell::new(Contents::UNKNOWN),
-            room: Cell::default(),
+            room: Cell::new(found.room),
+            began_short: found.room.free.saturating_add(found.room.ballast) < SHORT_BELOW,
             starved_ticks: Cell::new(0),
             is_checkpointing: Cell::new(false),
             checkpoint_finished: Rc::default(),

@@ -14,7 +14,11 @@
 //! Another program can take the reserve, and an estimate can fall short. So the node also holds a
 //! *ballast* of allocated space, which pays for the logs and checkpoints once nothing is free.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_consensus::Groups;
 use baton_host::{Map, Set, Space, Time};
@@ -32,6 +36,9 @@ const RESERVE_SHARE: u64 = 40;
 const RESERVE_MAX: u64 = 1 << 30;
 /// A batch has at most one inode for this much of the reserve.
 const RESERVE_PER_INODE: u64 = 64 << 10;
+/// One entry writes at most this share of the smallest reserve beyond what it carries, up to a limit.
+const STEP_SHARE: u64 = 16;
+const STEP_MAX: u64 = 1 << 20;
 /// With fewer than this many reserves free, the disk is watched closely and space is given back.
 const TIGHT_BELOW: u64 = 4;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
@@ -49,11 +56,15 @@ pub struct Room {
     map: MapWatch,
     /// What each cramped node last said, this one included, and until when that is believed.
     cramped: RefCell<Map<NodeId, (Cramped, Time)>>,
+    /// Each group's part of what this node's disk has beyond its reserve.
+    spare: Cell<u64>,
+    is_below_floor: Cell<bool>,
 }
 
 impl Room {
     pub fn new(rpc: Rpc, map: MapWatch) -> Rc<Self> {
-        let room = Rc::new(Self { rpc, map, cramped: RefCell::default() });
+        let (cramped, spare, is_below_floor) = Default::default();
+        let room = Rc::new(Self { rpc, map, cramped, spare, is_below_floor });
         let listener = room.clone();
         room.rpc.listen(move |from, cramped: Cramped| {
             if from.role == Role::Shard {
@@ -73,6 +84,24 @@ impl Room {
 
     pub fn is_exhausted(&self, shard: ShardId) -> bool {
         self.any_member(shard, |it| it.is_exhausted)
+    }
+
+    /// Whether work that has begun, and that somebody waits for, may go on growing. It gets half of the reserve.
+    pub fn may_go_on(&self, shard: ShardId) -> bool {
+        self.may_grow(shard) || !(self.is_below_floor.get() || self.is_exhausted(shard))
+    }
+
+    /// How much one of this node's shards can grow, if the others all do too.
+    pub fn spare(&self) -> u64 {
+        self.spare.get()
+    }
+
+    /// How many bytes one entry may write beyond those that it carries.
+    pub fn step(&self, shard: ShardId) -> u64 {
+        let map = self.map.get();
+        let all = map.shards.get(&shard).into_iter().flat_map(|info| members(&info.seats));
+        let disks = all.filter_map(|node| Some(map.nodes.get(&node)?.capacity));
+        STEP_MAX.min(reserve(disks.filter(|it| *it > 0).min().unwrap_or(u64::MAX)) / STEP_SHARE)
     }
 
     /// How many inodes, up to `usual`, one entry may touch. Each may be on pages of its own, and no
@@ -107,6 +136,9 @@ impl Room {
             let reserve = reserve(total);
             let is_tight = free < reserve * TIGHT_BELOW;
             let floor = reserve / 2;
+            let groups_here = groups_of(host.node(), &self.map.get()).count().max(1) as u64;
+            self.spare.set(free.saturating_sub(reserve) / groups_here);
+            self.is_below_floor.set(free < floor);
             // A hollow replica has made room on the disk, but is of no use to its group.
             let is_cramped = free < reserve || groups.has_hollow();
             let room = baton_consensus::Room { free, floor, ballast, is_needed: false, is_tight };

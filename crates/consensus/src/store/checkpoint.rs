@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The backlog, in checkpoints, at which new entries are held back.
-const BACKLOG_MAX: u64 = 8;
+pub(super) const BACKLOG_MAX: u64 = 8;
 /// A state file that is smaller than this many checkpoints is left as it is, however empty.
 const SHRINK_ABOVE: u64 = 2;
 /// On a disk that is short of room, checkpoints come this many times sooner. So its free space is
@@ -40,12 +40,15 @@ pub(crate) enum Unstored {
 impl Store {
     /// Whether new entries must wait, for a checkpoint or for room.
     pub fn is_congested(&self) -> bool {
-        self.backlog() > self.config.checkpoint_bytes * BACKLOG_MAX
+        self.backlog() > self.config.checkpoint_bytes * BACKLOG_MAX && !self.is_overdrawn()
             || self.is_starved()
             || self.debt() > self.credit()
     }
 
     pub fn checkpoint_if_due(self: &Rc<Self>) {
+        if self.is_overdrawn() {
+            return;
+        }
         // Replicas of a group fill up together. Drawing the threshold keeps them from all loading
         // their disks at once, so that a majority stays fast.
         let percent = self.next_checkpoint_percent.get();

@@ -2,16 +2,17 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use baton_host::{Disk, File};
+use baton_host::{Disk, File, Host};
 use baton_wire::Level;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    Room,
     ring::Ring,
     state::{Manifest, StateFile, TableId},
 };
 use crate::{
-    Error,
+    Config, Error,
     log::{Applied, Entry, HardState, Log},
     view::Base,
 };
@@ -76,9 +77,16 @@ pub(super) struct Recovered {
     pub erased: BTreeMap<u32, u32>,
     /// The highest that either file was written at.
     pub level: Level,
+    /// The log is applied before the role has measured the disk.
+    pub room: Room,
 }
 
 impl Directory {
+    pub fn new(host: &Host, path: &str, config: &Config) -> Self {
+        let (cache_bytes, allocated_ahead) = (config.cache_bytes, config.allocated_ahead);
+        Self { disk: host.disk(), path: path.to_owned(), cache_bytes, allocated_ahead }
+    }
+
     /// `fresh_id` and `level` are used if the directory is new.
     pub fn recover(&self, fresh_id: u64, level: Level) -> Result<Recovered, Error> {
         self.read_back(fresh_id, level).map_err(|error| match error {
@@ -126,8 +134,17 @@ impl Directory {
         let (ring, replay) = Ring::open(self.open(LOG, false)?, log_id, saved)?;
         let (records, groups) = (saved + replay.len() as u64, BTreeMap::new());
         let level = level.max(ring.found_level);
-        let mut recovered =
-            Recovered { state, ring, log_id, saved, records, groups, erased, level };
+        let mut recovered = Recovered {
+            state,
+            ring,
+            log_id,
+            saved,
+            records,
+            groups,
+            erased,
+            level,
+            room: Room::default(),
+        };
         for (group, (table, log)) in saved_groups {
             log.check()?;
             recovered.groups.insert(group, (table, Some(recovered.state.base(table)?), log));
@@ -136,7 +153,17 @@ impl Directory {
             recovered.replay(group, record)?;
         }
         self.allocate_ahead();
+        recovered.room.free = self.disk.space().map_or(u64::MAX, |space| space.free);
+        recovered.room.ballast = self.disk.held_ballast();
         Ok(recovered)
+    }
+
+    /// Only while nothing has the state file open.
+    pub fn trim(&self, marker: [u64; 2]) -> Result<(), Error> {
+        self.disk.reconcile(&self.path_of(STATE))?;
+        let state = StateFile::open(self.open(STATE, false)?, self.cache_bytes)?;
+        state.manifest()?;
+        Ok(state.trim(marker, self.cache_bytes, self.bytes_ahead())?)
     }
 
     /// Unlike the ballast, this never has to be let go, so no other program can take it.

@@ -6,10 +6,13 @@
 //!
 //! How many pages an entry costs shows only once it has been applied. So applying waits for a
 //! checkpoint too, and none is larger than the credit and one entry.
+//!
+//! A store can be *overdrawn*, with entries in its log that write more than the disk can save. It then goes on
+//! from memory and its log, so that whatever makes room can be committed.
 
 use std::{cell::Cell, time::Duration};
 
-use super::Store;
+use super::{Store, checkpoint::BACKLOG_MAX};
 
 /// An entry is stored in the log, and then in pages that may be half empty.
 pub(super) const COST_PER_BYTE: u64 = 3;
@@ -17,6 +20,10 @@ pub(super) const COST_PER_BYTE: u64 = 3;
 const TIGHT_COST_PER_BYTE: u64 = 9;
 /// However small a change is, it may copy a page.
 const COST_PER_KEY: u64 = 4096;
+/// A large value gets a run of pages, whose size is a power of two.
+const COST_PER_UNSAVED_BYTE: u64 = 2;
+/// Only an entry of level 9 or below writes more than this beyond what it carries.
+const ORDINARY_MAX: u64 = 4 << 20;
 /// A store that is not starved may always owe this much, so that it keeps moving.
 const CREDIT_MIN: u64 = 256 * 1024;
 /// The disk's ballast is counted on for as much as the floor, up to this. It is twice that or more.
@@ -91,6 +98,9 @@ impl Store {
 
     /// At most about this much of the disk will go to what has been taken and not yet saved.
     pub(super) fn debt(&self) -> u64 {
+        if self.is_overdrawn() {
+            return 0;
+        }
         let cost = if self.room.get().is_tight { TIGHT_COST_PER_BYTE } else { COST_PER_BYTE };
         (self.backlog() + self.admitted_bytes.get()) * cost + self.debt_for_keys()
     }
@@ -102,7 +112,26 @@ impl Store {
     /// Whether committed commands must wait for a checkpoint. If so, one is due. A disk that is not yet tight
     /// counts too, since a replica that catches up can owe many times its free space before the role next measures.
     pub fn holds_commands_back(&self) -> bool {
-        self.debt_for_keys() > self.credit()
+        let bytes = self.unsaved_bytes();
+        let fills_disk = self.debt_for_keys() + bytes * COST_PER_UNSAVED_BYTE > self.credit();
+        let fills_memory = bytes > 2 * BACKLOG_MAX * self.config.checkpoint_bytes;
+        (fills_disk || fills_memory) && !self.is_overdrawn()
+    }
+
+    /// Whether the next checkpoint is put off, since it would wait for room for ever. The log cannot be reused meanwhile.
+    /// Once it has grown by much, the better hope is that the state file's own free pages will do.
+    pub(super) fn is_overdrawn(&self) -> bool {
+        let (bytes, Room { free, ballast, .. }) = (self.unsaved_bytes(), self.room.get());
+        // A state file has free pages for an ordinary checkpoint, unless an earlier process has used up the disk.
+        let ordinary = if self.began_short { CREDIT_MIN / 2 } else { ORDINARY_MAX };
+        !self.is_checkpointing.get()
+            && bytes > ordinary
+            && bytes * COST_PER_UNSAVED_BYTE > free.saturating_add(ballast)
+            && self.log_bytes.get() < bytes.max(self.config.allocated_ahead) / 2
+    }
+
+    fn unsaved_bytes(&self) -> u64 {
+        self.groups.borrow().values().map(|it| it.table.unsaved_bytes()).sum()
     }
 
     /// Whether work may have to wait for checkpoints, which must then follow each other with no pause.

@@ -8,6 +8,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const COUNT: &[u8] = b"count";
 const KEYS: u64 = 600;
+const BULK_KEYS: u8 = 100;
+/// Writes with these ids add large values that they do not carry, and delete them.
+pub const ADD_BULK: u64 = u64::MAX;
+pub const DELETE_BULK: u64 = u64::MAX - 1;
+pub const BULK_BYTES: usize = 12_000_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Write {
@@ -58,6 +63,13 @@ impl Machine for Checked {
             &own,
             seen.to_le_bytes().into_iter().cycle().take(write.padding.len()).collect::<Vec<_>>(),
         );
+        for key in (0..BULK_KEYS).map(|number| [b'b', number]) {
+            match write.id {
+                ADD_BULK => table.put(&key, vec![1; BULK_BYTES / usize::from(BULK_KEYS)]),
+                DELETE_BULK => table.delete(&key),
+                _ => break,
+            }
+        }
         if seen.is_multiple_of(2) {
             table.delete(&key(seen >> 1));
         }

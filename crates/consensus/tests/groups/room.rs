@@ -2,12 +2,14 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use baton_consensus::{Config, Room};
-use baton_wire::NodeId;
+use baton_consensus::{Config, Group, Room, give_back_room};
+use baton_wire::{NodeId, Role};
+use baton_world::DiskFaults;
 
 use crate::{
     cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, ids, others},
     disks::{STATE, contents},
+    ledger::{ADD_BULK, BULK_BYTES, DELETE_BULK, Write},
 };
 
 fn is_hollow(cluster: &Cluster, node: u32) -> bool {
@@ -137,4 +139,62 @@ fn a_replica_that_has_used_its_disks_last_byte_drops_its_table_too() {
     );
     cluster.write(0, 1);
     cluster.await_that("a hollow replica", || is_hollow(&cluster, follower));
+}
+
+fn propose(cluster: &Cluster, id: u64) {
+    let write = async move |group: Group<_>, term| {
+        group.propose(term, &Write { id, padding: Vec::new() }).await.ok()
+    };
+    cluster.world.block_on(cluster.as_leader(cluster.await_leader(0).1, 0, write)).unwrap();
+}
+
+fn leave_free(cluster: &Cluster, node: u32, free: u64) {
+    let space = cluster.world.disk(NodeId(node)).space().unwrap();
+    let capacity = space.total - space.free + free;
+    cluster.world.set_disk_faults(NodeId(node), DiskFaults { capacity, ..Default::default() });
+}
+
+#[test]
+fn a_node_that_starts_on_a_full_disk_gives_its_free_pages_back() {
+    let cluster = Cluster::new(1, 1, Config::default());
+    let (world, node) = (&cluster.world, NodeId(0));
+    leave_free(&cluster, 0, BULK_BYTES as u64 / 2);
+    propose(&cluster, ADD_BULK);
+    cluster.await_that("a checkpoint that fails", || cluster.failure(0).is_some());
+    world.kill(node);
+    // redb may still owe a few pages of its own.
+    leave_free(&cluster, 0, 64 << 10);
+    let host = world.host(node, Role::Shard);
+    let own = host.clone();
+    let giving = async move { give_back_room(&own, "groups", &Config::default()).await };
+    world.block_on(world.run_on(&host, giving)).unwrap();
+    assert!(world.disk(node).space().unwrap().free > BULK_BYTES as u64 / 4);
+    world.kill(node);
+    world.set_disk_faults(node, DiskFaults::default());
+    cluster.start(0);
+    cluster.settle(&FOUNDERS);
+}
+
+/// Release 0.4.0 logged such entries.
+#[test]
+fn a_group_outlasts_an_entry_that_no_disk_can_save_until_another_undoes_it() {
+    let cluster = Cluster::new(1, 1, Config::default());
+    let (world, free) = (&cluster.world, BULK_BYTES as u64 / 2);
+    for node in FOUNDERS {
+        leave_free(&cluster, node, free);
+        cluster.set_room(node, Room { free, floor: 1 << 20, is_needed: true, ..Room::default() });
+    }
+    propose(&cluster, ADD_BULK);
+    world.run_for(5 * SECOND);
+    FOUNDERS.into_iter().for_each(|node| world.kill(NodeId(node)));
+    FOUNDERS.into_iter().for_each(|node| cluster.start(node));
+    world.run_for(120 * SECOND);
+    assert!(FOUNDERS.into_iter().all(|node| cluster.failure(node).is_none()));
+    cluster.write(0, 20);
+
+    let before = FOUNDERS.map(|node| contents(&cluster, node, STATE));
+    propose(&cluster, DELETE_BULK);
+    world.run_for(120 * SECOND);
+    assert!((0..5).all(|node| contents(&cluster, node as u32, STATE) != before[node]));
+    cluster.settle(&FOUNDERS);
 }

@@ -79,10 +79,17 @@ impl Leader {
 
     async fn finish_cuts(self: Rc<Self>) -> Result<(), Refusal> {
         loop {
-            let mut last = Ino::ROOT;
+            let (mut last, mut has_advanced) = (Ino::ROOT, true);
             while let Some(ino) = self.records().next_cut(last) {
-                self.propose(Command::Cut { ino, limit: self.cut_max }).await?;
-                self.advanced_at.set(Some(self.host().now()));
+                if ino <= last && !std::mem::take(&mut has_advanced) {
+                    self.tick().await;
+                }
+                if self.may_go_on_cutting(ino) {
+                    self.propose(Command::Cut { ino, limit: self.cut_limit(Some(ino)) }).await?;
+                    self.advanced_at.set(Some(self.host().now()));
+                    self.forget_ended_cut(ino);
+                    has_advanced = true;
+                }
                 last = ino;
             }
             self.may_have_cuts.set(false);

@@ -11,7 +11,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     rc::Rc,
     time::Duration,
 };
@@ -89,9 +89,9 @@ impl Leader {
                 may_grow && !self.map.get().nodes.values().any(|it| it.is_serving() && it.full);
             let has_absentees = absentees.borrow_mut().review(&self.map.get(), self.host().now());
             self.log_absences().await?;
-            // The extents of an orphan that a snapshot has would only move, which takes room.
+            // All that a snapshot has are passed over then, and they may be many.
             if !may_grow && records.keeping().latest > 0 {
-                passed = self.reap_all_but(|ino| records.has_past(ino), passed, through).await?;
+                passed = self.reap_all_but(|_| false, passed, through).await?;
             } else if has_absentees && has_room {
                 // These have been discarded, and must not wait for a pass over all that are kept.
                 self.reap_through(0).await?;
@@ -105,7 +105,15 @@ impl Leader {
 
     async fn reap_through(&self, through: u64) -> Result<(), Refusal> {
         let due = |limit| self.records().orphans((0, Ino(0)), through, limit);
+        let mut passed = Default::default();
         while !due(1).is_empty() && !self.map.get().awaits_repair() {
+            if self.records().keeping().latest > 0 {
+                passed = self.reap_all_but(|_| false, passed, through).await?;
+                if passed == Default::default() || !self.fitness.room.may_grow(self.shard) {
+                    break;
+                }
+                continue;
+            }
             let command = match self.fitness.room.batch(self.shard, REAP_MAX) {
                 REAP_MAX => Command::Reap { through },
                 few => Command::ReapSome { orphans: due(few) },
@@ -115,25 +123,29 @@ impl Leader {
         Ok(())
     }
 
-    /// Reaps the others in one stretch of the queue, and says where the next begins.
+    /// Reaps the others in one stretch of the queue, and says where the next begins. What a snapshot has
+    /// would only move, so it stays where it is unless there is room for that.
     async fn reap_all_but(
         &self,
         is_kept: impl Fn(Ino) -> bool,
         after: (u64, Ino),
         through: u64,
     ) -> Result<(u64, Ino), Refusal> {
-        if self.map.get().awaits_repair() {
-            return Ok(after);
-        }
-        let mut due = self.records().orphans(after, through, CRAMPED_BATCH);
+        let records = self.records();
+        let mut due = VecDeque::from(records.orphans(after, through, CRAMPED_BATCH));
         let next = due.get(CRAMPED_BATCH - 1).copied().unwrap_or_default();
         due.retain(|(_, ino)| !is_kept(*ino));
-        for orphans in due.chunks(self.fitness.room.batch(self.shard, REAP_MAX)) {
-            while orphans.iter().any(|orphan| self.records().is_queued(*orphan)) {
-                self.propose(Command::ReapSome { orphans: orphans.to_vec() }).await?;
+        let cost = |&(_, ino): &_| records.cost_of_clearing(ino) + records.cost_of_xattrs(ino);
+        while !self.map.get().awaits_repair() {
+            let orphans = self.next_step(&mut due, REAP_MAX, cost);
+            if orphans.is_empty() {
+                return Ok(next);
             }
+            self.propose(Command::ReapSome { orphans: orphans.clone() }).await?;
+            let unfinished = orphans.into_iter().filter(|orphan| records.is_queued(*orphan));
+            unfinished.rev().for_each(|orphan| due.push_front(orphan));
         }
-        Ok(next)
+        Ok(after)
     }
 
     pub(super) async fn discard_unused_orphans(self: Rc<Self>) -> Result<(), Refusal> {
@@ -218,8 +230,11 @@ impl Leader {
         // Neighbours share pages.
         inos.sort_unstable();
         self.suspects.doomed.replace(unused);
-        for batch in inos.chunks(self.fitness.room.batch(self.shard, DISCARD_BATCH)) {
-            self.propose(Command::Discard { inos: batch.to_vec() }).await?;
+        let (mut queue, cost) = (inos.into(), |ino: &Ino| self.records().cost_of_xattrs(*ino));
+        while let inos = self.next_step(&mut queue, DISCARD_BATCH, cost)
+            && !inos.is_empty()
+        {
+            self.propose(Command::Discard { inos }).await?;
         }
         self.suspects.doomed.take();
         Ok(true)

@@ -137,10 +137,11 @@ impl Leader {
 
     /// Goes one step further.
     async fn recount(&self, dir: Ino, recount: Recount) -> Result<(), Refusal> {
-        let records = self.records();
+        self.check_room_for_recount()?;
+        let (records, limit) = (self.records(), self.fitness.room.batch(self.shard, RECOUNT_MAX));
         let project = records.inode(dir).map(|it| it.inner_project());
-        let entries = records.entries(dir, recount.after, RECOUNT_MAX);
-        let through = entries.get(RECOUNT_MAX - 1).map_or(u64::MAX, |(name, _)| name.cookie());
+        let entries = records.entries(dir, recount.after, limit);
+        let through = entries.get(limit - 1).map_or(u64::MAX, |(name, _)| name.cookie());
         let date = self.quotas.dates.borrow().of(dir);
         let told = if self.host().level().get() >= Level(9) { date } else { Poll::default() };
         let hand_down = async |(name, entry): (Name, Entry)| {
@@ -177,6 +178,7 @@ impl Leader {
         let Some(inode) = self.records().inode(ino) else {
             return self.confirm().await.map(|()| None);
         };
+        self.check_room_for_recount()?;
         let sight = Sight { ino: dir, name: Some(name) };
         let sighting = self.call_shard(dir.shard(), &sight, PEER_PATIENCE).await?.sighting;
         let (place, from, to) = (inode.place, inode.project, sighting.project);
@@ -192,6 +194,11 @@ impl Leader {
             self.confirm().await?;
         }
         Ok(self.records().inode(ino).map(|it| self.records().project_of_name(&it, link)))
+    }
+
+    /// An inode's record may grow with its project, and split its page.
+    fn check_room_for_recount(&self) -> Result<(), Refusal> {
+        self.fitness.room.may_go_on(self.shard).then_some(()).ok_or(Refusal::Unavailable)
     }
 
     async fn outwait_claims(&self, ino: Ino) {

@@ -53,11 +53,18 @@ impl Leader {
     }
 
     async fn log_clone(self: Rc<Self>, ask: MakeClone) -> Result<Result<Cloned, Errno>, Refusal> {
-        if !self.fitness.room.may_grow(self.shard) {
-            return Ok(Err(Errno::NOSPC));
-        }
         let MakeClone { snapshot, original, clone, .. } = ask;
-        let (now, cut_max) = (self.host().wall_clock(), self.cut_max);
+        let cost = self.records().cost_of_cloning(snapshot, original);
+        let _booking = loop {
+            if !self.fitness.room.may_grow(self.shard) {
+                return Ok(Err(Errno::NOSPC));
+            }
+            match self.book_in_turn(cost, None) {
+                Some(booking) => break booking,
+                None => self.await_bookings().await,
+            }
+        };
+        let (now, cut_max) = (self.host().wall_clock(), self.cut_limit(None));
         let outcome = self
             .propose(Command::Clone(Cloning { snapshot, original, clone, now, cut_max }))
             .await?;

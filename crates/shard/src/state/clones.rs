@@ -83,9 +83,10 @@ fn fill(draft: &mut Draft, cloning: Cloning, ino: Ino) -> Result<Attr, Errno> {
         let page =
             records.read_past(cloning.snapshot, cloning.original, &Part::Content(inode.tail))?;
         let cut = if page.next.is_none() { page.cut } else { Vec::new() };
+        // Only a snapshot's cut may leave one: the next page would not wait for it.
+        draft.cut_max = if cut.is_empty() { usize::MAX } else { cloning.cut_max };
         let pieces = page.extents.into_iter().map(Piece::Data).chain(cut).collect();
         draft.amend(ino)?.tail = page.next.unwrap_or(WHOLE);
-        draft.cut_max = cloning.cut_max;
         draft.splice(Splice { ino, size: u64::MAX, pieces });
         reclaim::enqueue_orphan(draft, ino)?;
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use baton_wire::{
     Errno, Ino, SessionId, ShardId,
     feed::Author,
-    fs::{Entry, Kind, Name, Timestamp},
+    fs::{Entry, Kind, Name, Piece, Timestamp},
     times::advance,
     token::Token,
 };
@@ -296,6 +296,23 @@ impl<'a> Draft<'a> {
         let keys = inodes.chain(spliced).map(|ino| Space::Inode.of(ino));
         keys.chain(self.writes.iter().map(|(key, _)| *key)).any(|key| records.is_shared(key))
             || spliced.is_some_and(|ino| records.has_past(ino))
+    }
+
+    /// The file whose extents it replaces, if any.
+    pub fn spliced(&self) -> Option<&Splice> {
+        let replaces = |splice: &&Splice| {
+            splice.pieces.iter().any(|piece| match piece {
+                Piece::Hole(from, _) => *from < splice.size,
+                Piece::Data(extent) => extent.offset < splice.size,
+            })
+        };
+        self.splice.as_ref().filter(replaces)
+    }
+
+    /// The room that the old versions of extended attributes take.
+    pub fn cost_of_xattrs(&self) -> u64 {
+        let keys = self.writes.iter().filter(|(key, _)| Space::Xattrs.contains(*key));
+        keys.map(|(key, _)| self.records.cost_of_xattrs(Ino(key.number(0)))).sum()
     }
 
     /// Drops every effect. What would have been changed has still been seen.

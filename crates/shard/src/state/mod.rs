@@ -19,6 +19,7 @@ pub mod feed;
 pub mod fixes;
 mod forfeits;
 mod forgetting;
+mod growth;
 pub mod inode;
 pub mod intents;
 pub mod links;
@@ -36,6 +37,7 @@ mod snapshots;
 pub mod steps;
 #[cfg(test)]
 mod tests;
+mod work;
 
 use baton_consensus::{Key, Machine, Table};
 use baton_wire::{

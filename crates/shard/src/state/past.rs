@@ -48,6 +48,10 @@ impl Slot {
         Some(Self([space as u64, key.number(0), key.number(1)]))
     }
 
+    fn of_inode(ino: Ino) -> Self {
+        Self([Space::Inode as u64, ino.0, 0])
+    }
+
     fn behind(self, prefix: Key) -> Key {
         self.0.into_iter().fold(prefix, Key::and)
     }
@@ -78,7 +82,32 @@ impl Records<'_> {
 
     /// Whether the inode has changed since some snapshot, which may still share its extents.
     pub fn has_past(self, ino: Ino) -> bool {
-        !self.under::<Version>(Slot([Space::Inode as u64, ino.0, 0]).versions(), 1).is_empty()
+        !self.under::<Version>(Slot::of_inode(ino).versions(), 1).is_empty()
+    }
+
+    /// The last snapshot after `birth` in which the inode can be reached, and the inode as it has it.
+    ///
+    /// Nobody can reach an orphan in a snapshot, so that does not pin its chunks. But a claimed one
+    /// may be a clone that a late commit will name.
+    pub(super) fn last_reached(self, ino: Ino, birth: u64) -> Option<(u64, Inode)> {
+        let reached = |snapshot| {
+            let inode = self.at(snapshot).inode(ino).filter(|it| it.attr.nlink > 0 || it.claimed);
+            Some((snapshot, inode?))
+        };
+        let mut snapshot = Some(self.keeping().latest).filter(|it| birth < *it)?;
+        let versions = Slot::of_inode(ino).versions();
+        loop {
+            if let Some(found) = reached(snapshot) {
+                return Some(found);
+            }
+            // Going back, the inode can differ only where one of its versions ends.
+            let (key, _) = self.last::<Version>(versions, versions.and(snapshot))?;
+            let kept = self.snapshots();
+            snapshot = *kept[..kept.partition_point(|it| *it <= key.number(3))].last()?;
+            if snapshot <= birth {
+                return None;
+            }
+        }
     }
 
     pub fn count_pinned_bytes(self, change: i64) {
@@ -137,15 +166,7 @@ impl Records<'_> {
     /// Comes before a record is replaced or deleted.
     pub(super) fn preserve(self, key: Key, slot: Slot) {
         let Some(version) = self.shared_version(key) else { return };
-        // Nobody can reach an orphan in a snapshot, so that does not pin its chunks. But a claimed one
-        // may be a clone that a late commit will name.
-        let is_linked = |snapshot: &u64| {
-            self.at(*snapshot)
-                .inode(Ino(key.number(0)))
-                .is_some_and(|it| it.attr.nlink > 0 || it.claimed)
-        };
-        let mut later = self.snapshots().into_iter().rev().take_while(|it| version.birth < *it);
-        if let Some(last) = later.find(is_linked) {
+        if let Some((last, _)) = self.last_reached(Ino(key.number(0)), version.birth) {
             self.add_version(slot, last, &version);
         }
     }
@@ -184,13 +205,14 @@ impl Records<'_> {
         }
     }
 
-    /// Gives the chunk that it was the last thing to name, if any.
-    pub(super) fn remove_version(self, slot: Slot, last: u64) -> Option<ChunkRef> {
+    /// Gives its size, and the chunk that it was the last thing to name, if any.
+    pub(super) fn remove_version(self, slot: Slot, last: u64) -> (usize, Option<ChunkRef>) {
         let key = slot.versions().and(last);
-        let version: Version = self.get(key)?;
+        let Some(version) = self.get::<Version>(key) else { return (0, None) };
         self.delete(key);
         self.delete(slot.lifespan(version.birth, last));
-        self.tally(slot, &version, -1).filter(|chunk| !self.is_named(chunk.id))
+        let chunk = self.tally(slot, &version, -1).filter(|chunk| !self.is_named(chunk.id));
+        (version.value.len(), chunk)
     }
 
     fn add_version(self, slot: Slot, last: u64, version: &Version) {

@@ -17,7 +17,7 @@ const CHILDREN_MAX: usize = 256;
 /// Each may carry inline bytes.
 const EXTENTS_MAX: usize = 64;
 /// A page ends once it has this many of those.
-const INLINE_MAX: u64 = 1 << 20;
+pub(super) const INLINE_MAX: u64 = 1 << 20;
 
 impl Records<'_> {
     /// The shard must have logged the snapshot's number.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::{
+    extents::WEIGHED_LEVEL,
     past::{Keeping, Slot},
     reclaim,
     records::{Key, Records, Space},
@@ -10,6 +11,8 @@ use super::{
 
 /// The most versions that one entry looks at, so that it holds up other changes briefly.
 const PRUNE_MAX: usize = 256;
+/// It stops sooner once it has removed this many bytes of them.
+const PRUNE_BYTES_MAX: usize = 1 << 20;
 
 impl Records<'_> {
     /// Their numbers, in order.
@@ -61,14 +64,20 @@ pub fn prune(records: Records, index: u64) {
     let end =
         kept.iter().find(|it| **it > dropped).map_or(lifespans.end(), |it| lifespans.and(*it));
     let mut from = if reached.is_empty() { lifespans.and(dropped) } else { Key::stored(&reached) };
+    let mut bytes = 0;
     for _ in 0..PRUNE_MAX {
+        if bytes >= PRUNE_BYTES_MAX && records.table.level() >= WEIGHED_LEVEL {
+            break;
+        }
         let Some((key, ())) = records.scan(from, end, 1).pop() else { return records.delete(mark) };
         let [last, birth, slot @ ..] = [0, 1, 2, 3, 4].map(|position| key.number(position));
         if birth < earlier {
             from = lifespans.and(last).and(earlier);
             continue;
         }
-        if let Some(chunk) = records.remove_version(Slot(slot), last) {
+        let (size, chunk) = records.remove_version(Slot(slot), last);
+        bytes += size;
+        if let Some(chunk) = chunk {
             reclaim::enqueue_garbage(records, index, chunk.id, chunk.trio);
         }
         from = key;

@@ -1,6 +1,7 @@
 //! The state machine on its own: file contents against a byte array, and rules that need no leader.
 
 mod backlog;
+mod bounds;
 mod forgetting;
 mod fuzz;
 mod golden;

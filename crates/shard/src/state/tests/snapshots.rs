@@ -36,7 +36,7 @@ fn event() -> impl Strategy<Value = Event> {
 }
 
 impl Shard {
-    fn take(&mut self) -> u64 {
+    pub(super) fn take(&mut self) -> u64 {
         let number = self.records().expiries().fenced + 1;
         self.apply(Command::fence(
             number,
@@ -46,7 +46,7 @@ impl Shard {
         number
     }
 
-    fn keep_only(&mut self, snapshots: Vec<u64>) {
+    pub(super) fn keep_only(&mut self, snapshots: Vec<u64>) {
         self.apply(Command::fence(self.records().expiries().fenced, Vec::new(), snapshots));
     }
 
@@ -144,6 +144,12 @@ proptest! {
                     shard.keep_only(copies.keys().copied().collect());
                 }
                 Event::Prune => drop(shard.apply(Command::Prune)),
+            }
+            let records = shard.records();
+            for ino in (1..=shard.index).map(|index| Ino::made_at(ShardId(0), index)) {
+                let is_linked = |it: &u64| records.at(*it).inode(ino).is_some_and(|it| it.attr.nlink > 0);
+                let last = records.snapshots().into_iter().rfind(is_linked);
+                prop_assert_eq!(records.last_reached(ino, 0).map(|it| it.0), last);
             }
         }
         shard.tidy();
