@@ -5,6 +5,7 @@
 //! the unlock and those who only join the queue share the sync of the next write.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     time::Duration,
@@ -22,7 +23,7 @@ use super::{Leader, Phase, facts::Report, waits::Waiting};
 use crate::state::{
     Command,
     change::{Order, Receipt},
-    locks::{Claim, Locks, Waiter},
+    locks::{Claim, Locks, Obstacles, Waiter},
 };
 
 /// How long a request that nobody else is waiting for waits to share a sync.
@@ -34,6 +35,8 @@ const OVERTAKE_AFTER: Duration = Duration::from_secs(10);
 /// Lock requests for one file that are being carried out at once. Each reads the file's record, which
 /// grows with its holders, and a burst of thousands must not keep other files waiting.
 const REQUESTS_MAX: u64 = 32;
+/// A request counts as one more for each so many locks and waiters in that record.
+const LOCKS_PER_REQUEST: u64 = 512;
 
 /// When waiters for each shape of lock were seen to be held up by nothing but the queue, by the log index
 /// at that moment. That holds for all who had their places by then, whether or not they were asking. A
@@ -44,9 +47,41 @@ pub(super) type Yielding = BTreeMap<((Ino, LockShape, Option<u64>), u64), Time>;
 /// and decoding its file's whole record each time would cost the square of the queue's length.
 #[derive(Default)]
 pub(super) struct KnownQueues {
-    locks: Map<Ino, Rc<Locks>>,
+    locks: Map<Ino, Rc<Known>>,
     /// The tickets that have left a queue during this tick.
     served: BTreeSet<u64>,
+}
+
+/// A file's locks at one index of the log, and what each of its waiters would otherwise search them for.
+struct Known {
+    applied: u64,
+    locks: Locks,
+    has_tokens: bool,
+    /// The session of the first holder, and whether it has all the locks.
+    holder: Option<(SessionId, bool)>,
+    by_ticket: OnceCell<Map<u64, Waiter>>,
+    obstacles: OnceCell<Obstacles>,
+}
+
+impl Known {
+    fn new(applied: u64, locks: Locks) -> Self {
+        let has_tokens = locks.tokens().next().is_some();
+        let has_all = |session| locks.held.iter().all(|it| it.session == session);
+        let holder = locks.held.first().map(|it| (it.session, has_all(it.session)));
+        let (by_ticket, obstacles) = Default::default();
+        Self { applied, locks, has_tokens, holder, by_ticket, obstacles }
+    }
+
+    /// Leaves out the backlog.
+    fn waiter(&self, ticket: u64) -> Option<Waiter> {
+        let all = || self.locks.waiting.iter().map(|it| (it.ticket, *it)).collect();
+        self.by_ticket.get_or_init(all).get(&ticket).copied()
+    }
+
+    fn has_obstacle(&self, claim: &Claim) -> bool {
+        let all = || Obstacles::new(&self.locks.held, std::iter::empty());
+        self.obstacles.get_or_init(all).find(claim).is_some()
+    }
 }
 
 impl KnownQueues {
@@ -74,10 +109,10 @@ impl Leader {
             if self.heirs.has(&ticket) {
                 return Ok(Ok(Detail::GrantedEarly));
             }
-            if locks.obstacle(&waiter.claim).is_none() {
+            if !locks.has_obstacle(&waiter.claim) {
                 self.overtake_when_due(ino, waiter);
             }
-            if waiter.claim.lock.mode == LockMode::Exclusive && locks.tokens().next().is_some() {
+            if waiter.claim.lock.mode == LockMode::Exclusive && locks.has_tokens {
                 drop(self.recall_lock_tokens(ino));
             }
             drop(locks);
@@ -87,18 +122,30 @@ impl Leader {
 
     /// A ticket's waiter, and the file's locks. They may be a tick old only if it must go on waiting:
     /// a grant is always read from the table.
-    fn find_waiter(&self, ino: Ino, ticket: u64) -> Option<(Waiter, Rc<Locks>)> {
-        let mut known = self.known_queues.borrow_mut();
+    fn find_waiter(&self, ino: Ino, ticket: u64) -> Option<(Waiter, Rc<Known>)> {
+        let known = self.known_queues.borrow();
         let may_have_it = known.served.contains(&ticket) || self.heirs.has(&ticket);
+        let earlier = known.locks.get(&ino).filter(|_| !may_have_it).cloned();
+        drop(known);
         let backlogged = || self.records().backlogged(ino, ticket);
-        let find = |locks: &Rc<Locks>| {
-            Some((locks.waiter(ticket).copied().or_else(backlogged)?, locks.clone()))
-        };
-        known.locks.get(&ino).filter(|_| !may_have_it).and_then(find).or_else(|| {
-            let locks = Rc::new(self.records().locks(ino));
-            known.locks.insert(ino, locks.clone());
-            find(&locks)
-        })
+        let find = |locks: Rc<Known>| Some((locks.waiter(ticket).or_else(backlogged)?, locks));
+        earlier.and_then(find).or_else(|| find(self.locks_now(ino)))
+    }
+
+    fn locks_lately(&self, ino: Ino) -> Rc<Known> {
+        let known = self.known_queues.borrow().locks.get(&ino).cloned();
+        known.unwrap_or_else(|| self.locks_now(ino))
+    }
+
+    /// All the answers that follow from one entry share one decoding.
+    fn locks_now(&self, ino: Ino) -> Rc<Known> {
+        let (mut known, applied) = (self.known_queues.borrow_mut(), self.group.applied());
+        if let Some(locks) = known.locks.get(&ino).filter(|it| it.applied == applied) {
+            return locks.clone();
+        }
+        let locks = Rc::new(Known::new(applied, self.records().locks(ino)));
+        known.locks.insert(ino, locks.clone());
+        locks
     }
 
     /// Nothing but the queue is in this waiter's way. It asks again at least every `HOLD`.
@@ -107,9 +154,15 @@ impl Leader {
         let alike = (ino, claim.lock.shape(), (place == 0).then_some(ticket));
         yielding.entry((alike, self.group.applied())).or_insert(now);
         let first = yielding.range((alike, place)..=(alike, u64::MAX)).next();
-        if first.is_some_and(|(_, since)| now - *since >= OVERTAKE_AFTER) {
+        if first.is_some_and(|(_, since)| now - *since >= OVERTAKE_AFTER)
+            && self.overtaking.borrow_mut().insert(ticket)
+        {
             let leader = self.clone();
-            self.spawn(async move { leader.propose(Command::Overtake { ino, ticket }).await });
+            self.spawn(async move {
+                let _turn = leader.lock_turn(ino).await;
+                let _unless_deposed = leader.propose(Command::Overtake { ino, ticket }).await;
+                leader.overtaking.borrow_mut().remove(&ticket);
+            });
         }
     }
 
@@ -126,9 +179,16 @@ impl Leader {
         let (Change::Lock { ino, .. } | Change::CancelLock { ino, .. }) = order.change else {
             return None;
         };
+        Some(self.lock_turn(ino).await)
+    }
+
+    async fn lock_turn(&self, ino: Ino) -> Permit {
         let new = || Gate::new(REQUESTS_MAX);
         let gate = self.lock_turns.borrow_mut().entry(ino).or_insert_with(new).clone();
-        Some(gate.enter(1).await)
+        // Only a request that would join others need know what it weighs.
+        let locks = (gate.taken() > 0).then(|| self.locks_lately(ino));
+        let size = locks.map_or(0, |it| it.locks.held.len() + it.locks.waiting.len()) as u64;
+        gate.enter(REQUESTS_MAX.min(1 + size / LOCKS_PER_REQUEST)).await
     }
 
     /// Whether it is a write that a whole queue is waiting for. If so this thread stays awake, since
@@ -167,8 +227,8 @@ impl Leader {
         else {
             return None;
         };
-        let (waiting, passable) = (self.records().locks(*ino).waiting, self.passable.borrow());
-        let promised = waiting.iter().filter(|it| !passable.contains(&it.ticket));
+        let (known, passable) = (self.locks_now(*ino), self.passable.borrow());
+        let promised = known.locks.waiting.iter().filter(|it| !passable.contains(&it.ticket));
         *place = promised.map(|it| it.place).fold(*place, u64::max);
         Some(self.returning.join(*ino))
     }
@@ -208,13 +268,13 @@ impl Leader {
             && !self.returning.has(&ino)
             && self.phase.get() == Phase::Serving
             && self.check().is_ok();
-        may_pass.then(|| self.records().locks(ino).heir(&Claim { session: order.session, lock }))?
+        may_pass.then(|| self.locks_now(ino).locks.heir(&Claim { session: order.session, lock }))?
     }
 
     /// Waits until the log shows these early grants, so that their holder's next request finds them.
     pub(super) async fn await_early_grants(&self, ino: Ino, tickets: &[u64]) {
         for &ticket in tickets {
-            let is_logged = || self.records().locks(ino).waiter(ticket).is_none();
+            let is_logged = || self.locks_now(ino).waiter(ticket).is_none();
             if !is_logged() {
                 // The unlock before it need wait for no company now.
                 self.proposing.notify();
@@ -228,7 +288,7 @@ impl Leader {
         let Change::Lock { ino, lock, wait: true, .. } = order.change else { return false };
         lock.mode != LockMode::Unlock
             && self.records().has_queue(ino)
-            && !self.records().locks(ino).admits_newcomer(&Claim { session: order.session, lock })
+            && !self.locks_now(ino).locks.admits_newcomer(&Claim { session: order.session, lock })
     }
 
     /// Waits until something else is proposed. A log syncs once at a time, so an entry that went
@@ -261,10 +321,10 @@ impl Leader {
         may_grant: bool,
     ) -> Answer {
         let mut report = Report::new(self, session, may_grant);
-        let held = self.records().locks(ino).held;
+        let known = self.locks_now(ino);
         let is_alone = match how {
-            Detail::GrantedEarly => held.len() == 1,
-            _ => held.iter().all(|held| held.session == session),
+            Detail::GrantedEarly => known.locks.held.len() == 1,
+            _ => known.holder.is_none_or(|holder| holder == (session, true)),
         };
         if is_alone {
             report.heeds_heat = false;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use baton_wire::{
     Ino,
-    fs::{Lock, LockMode},
+    fs::{Lock, LockMode, LockShape},
 };
 
 use super::{
@@ -38,11 +38,13 @@ pub struct Backlog<'a> {
     ino: Ino,
     /// By ticket.
     taken: BTreeMap<u64, Waiter>,
+    /// For each shape of lock, a stretch of keys whose waiters have all been taken.
+    searched: BTreeMap<LockShape, (Key, Key)>,
 }
 
 impl<'a> Backlog<'a> {
     pub fn of(records: Records<'a>, ino: Ino) -> Self {
-        Self { records, ino, taken: BTreeMap::new() }
+        Self { records, ino, taken: BTreeMap::new(), searched: BTreeMap::new() }
     }
 
     pub fn take(&mut self, ticket: u64) -> Option<Waiter> {
@@ -51,16 +53,20 @@ impl<'a> Backlog<'a> {
     }
 
     /// The place and ticket of the first that wants the same lock as this waiter, and is behind it.
-    pub fn next_after(&self, waiter: &Waiter) -> Option<(u64, u64)> {
-        let mut from = self.place_key(&waiter.claim.lock, waiter.place);
+    pub fn next_after(&mut self, waiter: &Waiter) -> Option<(u64, u64)> {
+        let first = self.place_key(&waiter.claim.lock, waiter.place);
         let to = self.place_key(&waiter.claim.lock, (1 << PLACE_BITS) - 1);
+        let searched = self.searched.entry(waiter.claim.lock.shape()).or_insert((first, first));
+        if !(searched.0.as_slice()..=searched.1.as_slice()).contains(&first.as_slice()) {
+            *searched = (first, first);
+        }
         loop {
-            let (key, place) = self.records.scan(from, to, 1).pop()?;
+            let (key, place) = self.records.scan(searched.1, to, 1).pop()?;
             let ticket = key.number(4);
             if !self.taken.contains_key(&ticket) {
                 return Some((place, ticket));
             }
-            from = key.next();
+            searched.1 = key.next();
         }
     }
 

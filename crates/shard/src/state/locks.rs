@@ -5,7 +5,10 @@
 //! owner that already holds a lock on the file ignores the queue, and the leader lets anyone pass
 //! whom nothing but the queue has held up for long: that covers cycles through other files.
 
-use std::collections::BTreeMap;
+mod conflicts;
+mod queue;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_wire::{
     Errno, Ino, SessionId, Since,
@@ -14,10 +17,13 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::conflicts::Obstacles;
+use self::queue::Queue;
 use super::{
     backlog::Backlog,
     draft::{Draft, Halt},
     records::{Records, Space},
+    work,
 };
 
 /// The most locks, held and wanted, on one file.
@@ -34,10 +40,16 @@ pub struct Claim {
     pub lock: Lock,
 }
 
+type Owner = (SessionId, LockFamily, u64);
+
 impl Claim {
-    fn same_owner(&self, other: &Self) -> bool {
+    fn owner(&self) -> Owner {
         (self.session, self.lock.family, self.lock.owner)
-            == (other.session, other.lock.family, other.lock.owner)
+    }
+
+    fn same_owner(&self, other: &Self) -> bool {
+        work::count();
+        self.owner() == other.owner()
     }
 
     fn overlaps(&self, other: &Self) -> bool {
@@ -54,6 +66,17 @@ impl Claim {
             && !self.same_owner(other)
             && self.overlaps(other)
             && (self.lock.mode == LockMode::Exclusive || other.lock.mode == LockMode::Exclusive)
+    }
+
+    /// Gives what is left of an adjoining lock of the same owner, splitting and merging as POSIX says.
+    fn replace(&self, held: &Self, merged: &mut Self) -> impl Iterator<Item = Self> + use<> {
+        let (new, old, merges) = (self.lock, held.lock, self.lock.mode == held.lock.mode);
+        if merges {
+            *merged = merged.over(merged.lock.start.min(old.start), merged.lock.end.max(old.end));
+        }
+        let head = (old.start < new.start).then(|| held.over(old.start, new.start - 1));
+        let tail = (old.end > new.end).then(|| held.over(new.end + 1, old.end));
+        head.into_iter().chain(tail).filter(move |_| !merges)
     }
 
     fn over(mut self, start: u64, end: u64) -> Self {
@@ -154,39 +177,6 @@ impl Locks {
                 || !self.waiting[..ahead].iter().any(|waiter| waiter.claim.conflicts(claim)))
     }
 
-    /// Replaces what the owner has in the claim's range, splitting and merging as POSIX says.
-    fn set(&mut self, claim: Claim) {
-        let (mut start, mut end) = (claim.lock.start, claim.lock.end);
-        for held in std::mem::take(&mut self.held) {
-            if !held.same_owner(&claim) || !held.adjoins(&claim) {
-                self.held.push(held);
-            } else if held.lock.mode == claim.lock.mode {
-                (start, end) = (start.min(held.lock.start), end.max(held.lock.end));
-            } else {
-                if held.lock.start < claim.lock.start {
-                    self.held.push(held.over(held.lock.start, claim.lock.start - 1));
-                }
-                if held.lock.end > claim.lock.end {
-                    self.held.push(held.over(claim.lock.end + 1, held.lock.end));
-                }
-            }
-        }
-        if claim.lock.mode != LockMode::Unlock {
-            self.held.push(claim.over(start, end));
-        }
-    }
-
-    /// Sets a lock. From now on its owner's waiters ignore the queue, so none may be backlogged.
-    fn give(&mut self, claim: Claim, backlog: &mut Backlog) {
-        let has_backlog = self.backlogged > 0 && !self.owner_holds_any(&claim);
-        self.set(claim);
-        if has_backlog {
-            for ticket in backlog.tickets_of_owner(&claim) {
-                self.bring_forward(ticket, backlog);
-            }
-        }
-    }
-
     /// Whether setting it would take the file beyond its limit. Splitting a range adds two at most.
     fn would_overflow(&self, claim: Claim) -> bool {
         if self.count() + 2 <= LOCKS_MAX {
@@ -197,77 +187,31 @@ impl Locks {
             || self.tokens().any(|token| token.session == claim.session);
         let limit = if is_owed { PIECES_MAX } else { LOCKS_MAX };
         self.count() + 2 > limit && {
-            let mut after = self.clone();
-            after.set(claim);
-            after.count() > self.count().max(limit)
+            let mut merged = claim;
+            let old = self.held.iter().filter(|it| it.same_owner(&claim) && it.adjoins(&claim));
+            let rests = old.clone().map(|held| claim.replace(held, &mut merged).count());
+            let new = rests.sum::<usize>() + usize::from(claim.lock.mode != LockMode::Unlock);
+            self.count() + new - old.count() > self.count().max(limit)
         }
-    }
-
-    /// Grants all that can be granted. A grant may be a downgrade, which frees an earlier waiter.
-    fn serve(&mut self, backlog: &mut Backlog, served: &mut Vec<u64>) {
-        while let Some(next) =
-            (0..self.waiting.len()).find(|&i| self.admits(&self.waiting[i].claim, i))
-        {
-            self.grant(backlog, next, served);
-        }
-    }
-
-    fn grant(&mut self, backlog: &mut Backlog, position: usize, served: &mut Vec<u64>) {
-        let Waiter { ticket, claim, .. } = self.leave(position, backlog);
-        served.push(ticket);
-        // A fenced waiter may have been granted the lock early, so it keeps it as a holder would (I3).
-        if !backlog.records.is_released(claim.session) {
-            self.give(claim, backlog);
-        }
-    }
-
-    fn has_alike_before(&self, lock: &Lock, place: u64) -> bool {
-        self.waiting.iter().any(|it| it.place < place && it.claim.lock.shape() == lock.shape())
     }
 
     /// Takes out the waiters that belong in the backlog. With no places, none does.
-    fn shed(&mut self) -> Vec<Waiter> {
+    pub(super) fn shed(&mut self) -> Vec<Waiter> {
         let (mut firsts, mut shed) = (BTreeMap::new(), Vec::new());
+        if self.waiting.len() <= SHORT_QUEUE {
+            return shed;
+        }
+        let holders = BTreeSet::from_iter(self.held.iter().map(Claim::owner));
         for waiter in std::mem::take(&mut self.waiting) {
             let first = *firsts.entry(waiter.claim.lock.shape()).or_insert(waiter.place);
             let is_far_back = self.waiting.len() >= SHORT_QUEUE && first < waiter.place;
-            match is_far_back && !self.owner_holds_any(&waiter.claim) {
+            match is_far_back && !holders.contains(&waiter.claim.owner()) {
                 true => shed.push(waiter),
                 false => self.waiting.push(waiter),
             }
         }
         self.backlogged += shed.len();
         shed
-    }
-
-    fn remove(&mut self, ticket: u64, backlog: &mut Backlog) {
-        if let Some(position) = self.bring_forward(ticket, backlog) {
-            self.leave(position, backlog);
-        }
-    }
-
-    fn insert(&mut self, waiter: Waiter) {
-        self.waiting.insert(self.waiting.partition_point(|it| it.place <= waiter.place), waiter);
-    }
-
-    /// Gives the waiter's position.
-    fn bring_forward(&mut self, ticket: u64, backlog: &mut Backlog) -> Option<usize> {
-        if let Some(waiter) = backlog.take(ticket) {
-            self.backlogged -= 1;
-            self.insert(waiter);
-        }
-        self.waiting.iter().position(|waiter| waiter.ticket == ticket)
-    }
-
-    fn leave(&mut self, position: usize, backlog: &mut Backlog) -> Waiter {
-        let waiter = self.waiting.remove(position);
-        if self.backlogged > 0
-            && let Some((place, ticket)) = backlog.next_after(&waiter)
-            && !self.has_alike_before(&waiter.claim.lock, place)
-        {
-            self.bring_forward(ticket, backlog);
-        }
-        waiter
     }
 }
 
@@ -315,13 +259,14 @@ pub fn request(
     let has_places = draft.records.table.level() >= Lock::PLACES_LEVEL;
     let place = has_places.then(|| old_place.unwrap_or(u64::MAX).min(draft.index));
     let has_tokens = draft.records.table.level() >= Lock::TOKENS_LEVEL;
-    edit(draft, ino, |locks, backlog| {
+    let mut locks = draft.records.locks(ino);
+    let mut decide = || -> Result<Option<Waiter>, Errno> {
         if has_tokens && lock.is_token() && !locks.waiting.is_empty() {
-            return Err(Errno::AGAIN.into());
+            return Err(Errno::AGAIN);
         }
         // The sender may give up after this, so it comes before an `flock` loses its old mode.
         if has_tokens && ticket.is_none() && !is_unlock && locks.is_in_doubt(&claim) {
-            return Err(Errno::BUSY.into());
+            return Err(Errno::BUSY);
         }
         if lock.family == LockFamily::Flock && !is_unlock {
             locks.held.retain(|held| !held.same_owner(&claim) || held.lock.mode == lock.mode);
@@ -331,46 +276,54 @@ pub fn request(
             |it: &Waiter| ticket.is_some() && place.is_none_or(|place| it.place <= place);
         let is_full = locks.count() >= LOCKS_MAX;
         if is_full && !is_unlock && !has_places {
-            return Err(Errno::NOLCK.into());
+            return Err(Errno::NOLCK);
         }
         if is_unlock || locks.admits(&claim, locks.waiting.partition_point(is_ahead)) {
             if has_places && locks.would_overflow(claim) {
-                return Err(Errno::NOLCK.into());
+                return Err(Errno::NOLCK);
             }
-            locks.give(claim, backlog);
-            return Ok(Detail::Done);
+            return Ok(None);
         }
         let ticket = ticket.ok_or(Errno::AGAIN)?;
         if is_full {
-            return Err(Errno::NOLCK.into());
+            return Err(Errno::NOLCK);
         }
-        locks.insert(Waiter { ticket, claim, since, place: place.unwrap_or(0) });
-        Ok(Detail::Queued { ticket, place })
+        Ok(Some(Waiter { ticket, claim, since, place: place.unwrap_or(0) }))
+    };
+    let waits = decide();
+    edit(draft, ino, locks, |queue| {
+        Ok(match waits? {
+            Some(waiter) => {
+                queue.insert(waiter);
+                Detail::Queued { ticket: waiter.ticket, place }
+            }
+            None => {
+                queue.give(claim);
+                Detail::Done
+            }
+        })
     })
 }
 
 pub fn cancel(draft: &mut Draft, session: SessionId, ino: Ino, ticket: u64) -> Detail {
-    let records = draft.records;
-    let waiter =
-        records.backlogged(ino, ticket).or_else(|| records.locks(ino).waiter(ticket).copied());
-    if waiter.is_none_or(|waiter| waiter.claim.session != session) {
-        return Detail::Done;
-    }
+    let (locks, waiter) = with_waiter(draft.records, ino, ticket);
+    let Some(waiter) = waiter.filter(|it| it.claim.session == session) else { return Detail::Done };
     draft.outcome.served.push(ticket);
-    edit(draft, ino, |locks, backlog| locks.remove(ticket, backlog));
+    edit(draft, ino, locks, |queue| queue.remove(&waiter));
     Detail::Cancelled
 }
 
 pub fn overtake(draft: &mut Draft, ino: Ino, ticket: u64) {
-    let mut served = Vec::new();
-    edit(draft, ino, |locks, backlog| {
-        if let Some(position) = locks.bring_forward(ticket, backlog)
-            && locks.obstacle(&locks.waiting[position].claim).is_none()
-        {
-            locks.grant(backlog, position, &mut served);
-        }
-    });
-    draft.outcome.served.append(&mut served);
+    let (locks, waiter) = with_waiter(draft.records, ino, ticket);
+    if edit(draft, ino, locks, |queue| waiter.is_some_and(|it| queue.overtake(&it))) {
+        draft.outcome.served.push(ticket);
+    }
+}
+
+fn with_waiter(records: Records, ino: Ino, ticket: u64) -> (Locks, Option<Waiter>) {
+    let locks = records.locks(ino);
+    let waiter = records.backlogged(ino, ticket).or_else(|| locks.waiter(ticket).copied());
+    (locks, waiter)
 }
 
 /// Sessions have been released: serves whoever waited for them.
@@ -380,9 +333,7 @@ pub fn serve_all(draft: &mut Draft) {
         let ino = Ino(key.number(0));
         let mut gone = records.waiters(ino);
         gone.retain(|waiter| records.is_released(waiter.claim.session));
-        edit(draft, ino, |locks, backlog| {
-            gone.iter().for_each(|it| locks.remove(it.ticket, backlog))
-        });
+        edit(draft, ino, records.locks(ino), |queue| gone.iter().for_each(|it| queue.remove(it)));
     }
 }
 
@@ -400,11 +351,12 @@ pub fn clear(draft: &mut Draft, ino: Ino) {
     }
 }
 
-fn edit<T>(draft: &mut Draft, ino: Ino, change: impl FnOnce(&mut Locks, &mut Backlog) -> T) -> T {
-    let (mut locks, mut backlog) = (draft.records.locks(ino), Backlog::of(draft.records, ino));
-    let had_queue = !locks.waiting.is_empty();
-    let result = change(&mut locks, &mut backlog);
-    locks.serve(&mut backlog, &mut draft.outcome.served);
+fn edit<T>(draft: &mut Draft, ino: Ino, locks: Locks, change: impl FnOnce(&mut Queue) -> T) -> T {
+    let (had_queue, mut backlog) = (!locks.waiting.is_empty(), Backlog::of(draft.records, ino));
+    let mut queue = Queue::new(locks, &mut backlog);
+    let result = change(&mut queue);
+    queue.serve(&mut draft.outcome.served);
+    let mut locks = queue.into_locks();
     backlog.save(draft, locks.shed());
     match (had_queue, !locks.waiting.is_empty()) {
         (false, true) => draft.put(Space::Queue.of(ino), &()),

@@ -7,6 +7,7 @@ mod fuzz;
 mod golden;
 mod heirs;
 mod owners;
+mod serving;
 mod snapshots;
 
 use std::collections::BTreeSet;

@@ -34,15 +34,15 @@ fn events() -> impl Strategy<Value = Vec<(u32, Event)>> {
     prop::collection::vec((0..24u32, event), 0..120)
 }
 
-fn range(mode: LockMode, (start, end): (u64, u64)) -> Lock {
+pub(super) fn range(mode: LockMode, (start, end): (u64, u64)) -> Lock {
     Lock { family: LockFamily::Range, owner: 1, pid: 1, mode, start, end }
 }
 
-fn request(ino: Ino, lock: Lock) -> Change {
+pub(super) fn request(ino: Ino, lock: Lock) -> Change {
     Change::Lock { ino, lock, wait: true, handoff: Handoff::default() }
 }
 
-fn with_file() -> (Shard, Ino) {
+pub(super) fn with_file() -> (Shard, Ino) {
     let mut shard = Shard::new();
     let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
     (shard, ino)
