@@ -1,6 +1,10 @@
 //! The recipes of docs/gateways.md.
 
 mod common;
+#[path = "gateways/samba_calls.rs"]
+mod samba_calls;
+#[path = "gateways/samba_locks.rs"]
+mod samba_locks;
 
 use std::{fs, net::TcpListener};
 
@@ -64,36 +68,43 @@ fn the_tree_is_an_overlays_lower_layer_and_is_refused_as_its_upper_one() {
     "#);
 }
 
-/// Runs a script beside a gateway on node 0. Its function `smb` runs `smbclient`'s commands.
-fn with_samba(script: &str) {
-    let cluster = Cluster::up();
+/// Gives the commands that start a gateway on this node, and its address. Their function `smb` runs `smbclient`'s commands.
+fn samba_on(cluster: &Cluster, node: usize) -> (String, String) {
     let dir = cluster.dir().display();
     // No other cluster has this address, so nobody takes the port meanwhile.
-    let web_address = cluster.web_address(0);
+    let web_address = cluster.web_address(node);
     let (host, _) = web_address.split_once(':').unwrap();
     let port = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().port();
     let recipe: Vec<_> = MANUAL.lines().filter_map(|line| line.strip_prefix("    ")).collect();
-    let recipe = recipe.join("\n").replace("/mnt/farm", &format!("{dir}/mnt/0"));
-    let places = ["lock", "state", "cache", "pid"].map(|it| format!("{it} directory = {dir}/smb"));
+    let recipe = recipe.join("\n").replace("/mnt/farm", &format!("{dir}/mnt/{node}"));
+    let own = format!("{dir}/smb{node}");
+    let places = ["lock", "state", "cache", "pid"].map(|it| format!("{it} directory = {own}"));
     let settings = format!(
         "[global]\ninterfaces = {host}/8\nbind interfaces only = yes\nsmb ports = {port}
         multicast dns register = no\nload printers = no\ndisable spoolss = yes
-        private dir = {dir}/smb\nncalrpc dir = {dir}/smb/rpc\n{}\n{recipe}\n",
+        private dir = {own}\nncalrpc dir = {own}/rpc\n{}\n{recipe}\n",
         places.join("\n")
     );
-    fs::write(cluster.dir().join("smb.conf"), settings).unwrap();
+    fs::write(format!("{own}.conf"), settings).unwrap();
 
-    cluster.sh(&format!(
+    let start = format!(
         r#"
-        chmod 755 .; mkdir smb; install -d -o tests mnt/1/shot
-        printf 'secret\nsecret\n' | smbpasswd -c smb.conf -s -a tests
-        {smbd} --configfile smb.conf --foreground --log-basename log --debug-stdout &>log/smbd &
-        trap "kill $!; wait $! || true" EXIT
-        smb() {{ smbclient //{host}/farm -s smb.conf -p {port} -U tests%secret -c "$1" 2>&1; }}
+        chmod 755 .; mkdir {own}; install -d -o tests mnt/1/shot
+        printf 'secret\nsecret\n' | smbpasswd -c {own}.conf -s -a tests
+        {smbd} --configfile {own}.conf --foreground --log-basename log --debug-stdout &>log/smbd{node} &
+        servers+=($!); trap 'kill ${{servers[@]}}; wait ${{servers[@]}} || true' EXIT
+        smb() {{ smbclient //{host}/farm -s {own}.conf -p {port} -U tests%secret -c "$1" 2>&1; }}
         until smb ls; do kill -0 $!; sleep 0.1; done
-        {script}"#,
+        "#,
         smbd = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/samba/usr/sbin/smbd"),
-    ));
+    );
+    (start, format!("{host}:{port}"))
+}
+
+/// Runs a script beside a gateway on node 0.
+fn with_samba(script: &str) {
+    let cluster = Cluster::up();
+    cluster.sh(&(samba_on(&cluster, 0).0 + script));
 }
 
 #[test]

@@ -21,7 +21,9 @@ mod renames;
 mod rings;
 mod rollbacks;
 mod root;
+mod scripts;
 mod syncfs;
+mod whole_calls;
 
 use std::{
     fs::{self, File},

@@ -10,6 +10,7 @@ mod mount_point;
 mod older;
 mod releases;
 mod rig;
+mod unlocks;
 mod write_back;
 
 /// Far longer than anything here takes, even on a busy machine.

@@ -6,7 +6,7 @@ use crate::{
 };
 
 /// Node 5, where there is one, is a workstation. The user may not look into `secret`.
-const TREE: &str = r#"
+pub const TREE: &str = r#"
     trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
     # The user may be unable to reach the directory that the command was built in.
     exec {binary}<"$(which baton)"

@@ -1,7 +1,10 @@
 //! What a local user, or an administrator's slip, must not be able to do. These need root.
 
+mod addresses;
 #[path = "../common/mod.rs"]
 mod common;
+mod covers;
+mod departures;
 mod enquiries;
 mod enrolment;
 mod feed;
@@ -11,7 +14,9 @@ mod limits;
 mod mounting;
 mod owners;
 mod permissions;
+mod readers;
 mod reloads;
+mod restores;
 mod undo;
 mod web;
 

@@ -7,6 +7,7 @@ mod farm;
 mod faults;
 mod fsyncs;
 mod programs;
+mod readers;
 mod stops;
 mod syncfs;
 

@@ -12,6 +12,7 @@ mod lapses;
 mod leases;
 mod outages;
 mod refreshes;
+mod regrowth;
 mod sizes;
 mod stores;
 mod tails;

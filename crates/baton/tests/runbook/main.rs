@@ -4,5 +4,6 @@ mod backup;
 #[path = "../common/mod.rs"]
 mod common;
 mod losses;
+mod mishaps;
 mod model;
 mod studio;

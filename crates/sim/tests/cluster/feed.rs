@@ -1,5 +1,8 @@
 //! The feed of changes: what it has, through faults, and what it shows to whom.
 
+mod clocks;
+mod outsiders;
+
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,

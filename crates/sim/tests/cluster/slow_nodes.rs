@@ -14,7 +14,7 @@ use baton_world::Verdict;
 use crate::script::*;
 
 /// The nodes run for 10 ms in each 150, until the result is dropped.
-fn starve(s: &Stage, nodes: &[NodeId]) -> Rc<()> {
+pub fn starve(s: &Stage, nodes: &[NodeId]) -> Rc<()> {
     starve_in_pauses_of(140 * MILLI, s, nodes)
 }
 
@@ -37,7 +37,7 @@ fn miss_refreshes(s: &Stage) {
     s.intercept(Verdict::Drop, |it| it.to.node == A && it.request::<Refresh>().is_some());
 }
 
-async fn slow_nodes(s: &Stage) -> Vec<NodeId> {
+pub async fn slow_nodes(s: &Stage) -> Vec<NodeId> {
     let nodes = s.status().await.nodes.into_iter();
     nodes.filter(|row| row.info.is_slow).map(|row| row.node).collect()
 }
