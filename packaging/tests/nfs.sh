@@ -11,6 +11,7 @@ mount_version 4.2
 # It prints what became of each step, and keeps its descriptor in between.
 cat >/srv/steps.py <<'PYTHON'
 import errno, fcntl, os, sys
+os.setuid(int(os.environ.get("user", 0)))
 fd = os.open(sys.argv[1], sum(getattr(os, "O_" + it) for it in sys.argv[2:] or ["RDWR", "CREAT"]))
 steps = {
     "lock": lambda: fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB),
@@ -32,7 +33,8 @@ for line in sys.stdin:
         print(errno.errorcode[error.errno], flush=True)
 PYTHON
 declare -A to from
-# start NAME FILE [FLAG...], and then: step NAME 'STEP' EXPECTED
+# [user=UID] start NAME FILE [FLAG...], and then: step NAME 'STEP' EXPECTED
+# A client merges the opens of one user.
 start() {
   local input output
   mkfifo "/run/$1".{in,out}

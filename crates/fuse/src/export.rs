@@ -30,11 +30,7 @@ use baton_fuse_coherence::shared::kept::{CONNECTION, Kept};
 use baton_fuse_proto::request::Request;
 use baton_fuse_sys::{connection::Connection, device::Device, mount, nfsd};
 use baton_host::{Either, Host, race};
-use baton_wire::{
-    Errno, Ino, SessionId,
-    fs::{Kind, Name},
-    timing::RENEW_EVERY,
-};
+use baton_wire::{Errno, Ino, SessionId, fs::Name, timing::RENEW_EVERY};
 use bytes::Bytes;
 use futures::channel::mpsc::Receiver;
 pub use keeper::{KEEPER_COMMAND, keep_export};
@@ -84,20 +80,23 @@ pub(crate) async fn serve(
     mut orders: Receiver<Order>,
 ) -> io::Result<()> {
     let mountpoint = mount::resolve(&options.mountpoint)?;
+    let path = names_in(&export.directory)?;
     let mut keeper = Keeper::new(&options, &mountpoint, &export.directory);
     let client = Client::start(host.clone(), config, Rc::new(NoKernel));
     let (kept, is_inherited) = match keeper.inherit() {
         Some(kept) => (kept, true),
         None if options.only_inherit => return Err(io::Error::other("the mount has gone")),
-        None => match race(find(&client, &export.directory), await_ending(&mut orders)).await {
-            Either::Left(top) => (mount_afresh(&client, &options, &mountpoint, top?)?, false),
-            Either::Right(done) => halt(done, Ok(())),
-        },
+        None => {
+            match race(find(&client, &export.directory, &path), await_ending(&mut orders)).await {
+                Either::Left(top) => (mount_afresh(&client, &options, &mountpoint, top?)?, false),
+                Either::Right(done) => halt(done, Ok(())),
+            }
+        }
     };
     keeper.keep(&kept)?;
     let (ledger, mut connection) =
         (Ledger::open(&kept)?, Connection::new(Device::new(kept.copy_of(CONNECTION)?))?);
-    let scope = Scope::new(client.clone(), ledger.top(), &export.secret);
+    let scope = Scope::new(client.clone(), path, ledger.top(), &export.secret);
     let server = Server::new(client.clone(), connection.device(), scope, ledger, keeper);
     match is_inherited {
         true => server.take_over()?,
@@ -143,29 +142,33 @@ pub(crate) async fn serve(
     }
 }
 
+fn refusal(directory: &Path, why: &dyn std::fmt::Display) -> io::Error {
+    io::Error::other(format!("cannot export {} of the tree: {why}", directory.display()))
+}
+
+fn names_in(directory: &Path) -> io::Result<Vec<Name>> {
+    let parts = directory.components().filter(|it| *it != Component::RootDir);
+    parts
+        .map(|it| Name::new(it.as_os_str().as_bytes()).map_err(|why| refusal(directory, &why)))
+        .collect()
+}
+
 /// Waits for the cluster.
-async fn find(client: &Client, directory: &Path) -> io::Result<Ino> {
-    let refuse = |why: &dyn std::fmt::Display| {
-        io::Error::other(format!("cannot export {} of the tree: {why}", directory.display()))
-    };
+async fn find(client: &Client, directory: &Path, path: &[Name]) -> io::Result<Ino> {
+    let refuse = |why: &dyn std::fmt::Display| Err(refusal(directory, why));
     client.ready().await;
     if client.is_forgotten() {
-        return Err(refuse(&"this node has been forgotten; run `baton join` again"));
+        return refuse(&"this node has been forgotten; run `baton join` again");
     }
-    let mut dir = Ino::ROOT;
-    for part in directory.components().filter(|it| *it != Component::RootDir) {
-        let name = Name::new(part.as_os_str().as_bytes()).map_err(|error| refuse(&error))?;
-        dir = loop {
-            match client.lookup(dir, &name).await {
-                Ok(Some(attr)) if attr.kind == Kind::Dir => break attr.ino,
-                Ok(Some(_)) => return Err(refuse(&format!("{name:?} is no directory"))),
-                Ok(None) => return Err(refuse(&format!("there is no {name:?}"))),
-                Err(Errno::IO | Errno::STALE) => client.rpc().host().sleep(RENEW_EVERY).await,
-                Err(error) => return Err(refuse(&error)),
-            }
-        };
+    loop {
+        match scope::walk(client, path).await {
+            Ok(top) => return Ok(top),
+            Err((Errno::NOTDIR, name)) => return refuse(&format!("{name:?} is no directory")),
+            Err((Errno::NOENT, name)) => return refuse(&format!("there is no {name:?}")),
+            Err((Errno::IO | Errno::STALE, _)) => client.rpc().host().sleep(RENEW_EVERY).await,
+            Err((error, _)) => return refuse(&error),
+        }
     }
-    Ok(dir)
 }
 
 fn mount_afresh(client: &Client, options: &Options, path: &Path, top: Ino) -> io::Result<Kept> {

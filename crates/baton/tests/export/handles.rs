@@ -59,3 +59,28 @@ fn a_handle_from_outside_the_exported_directory_is_refused() {
     drop(open);
     assert!(shots.is_stale(&dune));
 }
+
+#[test]
+fn a_gateway_serves_the_directory_that_has_the_exported_path() {
+    let cluster = cluster_exporting(&["/shows/dune"]);
+    let mount = cluster.mount(GATEWAY);
+    cluster.sh("mkdir mnt/5/shots; echo ruined >mnt/5/plate");
+    let shots = Handle::of(&mount.join("shots"));
+    cluster.sh(&format!(
+        "{REFUSED}
+         mv mnt/0/shows mnt/0/ruined
+         refused 'Stale file handle' touch mnt/5/lost
+         mkdir -p mnt/0/shows/dune/shots
+         echo restored >mnt/0/shows/dune/plate
+         echo saved >mnt/5/shots/frame"
+    ));
+    let plate = Handle::of(&mount.join("plate"));
+    for _ in 0..2 {
+        assert!(shots.is_stale(&mount) && !plate.is_stale(&mount));
+        assert_eq!(
+            cluster.sh("cat mnt/5/plate mnt/0/shows/dune/shots/frame | xargs"),
+            "restored saved\n"
+        );
+        cluster.dev("reload", &["5"]);
+    }
+}

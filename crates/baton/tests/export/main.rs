@@ -4,6 +4,7 @@
 mod common;
 mod failures;
 mod handles;
+mod sharing;
 
 use std::{
     ffi::CString,

@@ -16,7 +16,7 @@ use baton_fuse_sys::{caller, nfsd};
 use baton_host::Map;
 use baton_wire::{
     Errno, Ino,
-    fs::{LockMode, Name, Strip},
+    fs::{LockMode, Name, SetAttr, Strip},
 };
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot};
@@ -27,10 +27,12 @@ use super::{
     server::{LATER, Server, later_or},
 };
 use crate::ops::{
-    Intent, Result,
+    Intent, Result, check_other_nodes,
     holes::sought,
     intent,
+    owner::loses_set_group,
     rights::{Act, Rights},
+    use_of,
 };
 
 type Interrupt = oneshot::Sender<()>;
@@ -72,6 +74,7 @@ impl Server {
         // A handover can drop this request at any await, so it must have no handle of the client's by then.
         let attr = self.client.stat_for_read(ino).await?;
         self.refuse_removed(request, &attr).await?;
+        check_other_nodes(&self.client, &attr, use_of(flags)).await?;
         self.pages.note_open(&attr);
         match !is_nfsd && flags.writes() {
             // An append takes its offset from the kernel's size.
@@ -187,8 +190,9 @@ impl Server {
     }
 
     pub(super) async fn write(&self, request: &Request, io: &abi::IoIn, data: Bytes) -> Result {
-        let handle =
-            self.handle_to_write(io.handle, io.io_flags & flag::WRITE_KILL_SUIDGID != 0).await?;
+        let handle = self
+            .handle_to_write(request, io.handle, io.io_flags & flag::WRITE_KILL_SUIDGID != 0)
+            .await?;
         self.place(request, io, handle, data).await?;
         // The NFS server may not close the file for a long while.
         self.client.sync_own(handle).await?;
@@ -205,7 +209,7 @@ impl Server {
         data: Bytes,
     ) -> Result {
         let (ino, by_descriptor) = (request.ino, io.flags as i32 & libc::O_APPEND != 0);
-        let intent = match self.ledger.handles.get(io.handle).is_some_and(|it| it.is_nfsds == 1) {
+        let intent = match self.is_nfsds(request, io.handle) {
             true if !by_descriptor => Intent::Offset,
             _ => intent(self.host(), &self.lookers, request, io.offset, by_descriptor).await.0,
         };
@@ -228,15 +232,30 @@ impl Server {
         Ok(())
     }
 
-    async fn handle_to_write(&self, at: u64, is_unprivileged: bool) -> Result<Handle> {
+    async fn handle_to_write(
+        &self,
+        request: &Request,
+        at: u64,
+        is_unprivileged: bool,
+    ) -> Result<Handle> {
         let handle = self.client_handle(at).await?;
+        // The commit clears the bits that make a program set-id, but knows nothing of the caller's groups.
+        // Nor can we see an NFS client's.
+        if is_unprivileged
+            && !self.is_nfsds(request, at)
+            && loses_set_group(request, &self.client.stat(request.ino).await?)
+        {
+            let set = SetAttr { drop_privileges: true, drop_set_group: true, ..Default::default() };
+            self.client.set_attr(request.ino, set).await?;
+        }
         let strip = if is_unprivileged { Strip::Privileges } else { Strip::Capabilities };
         self.client.strip_with_writes(handle, strip).map(|()| handle)
     }
 
     pub(super) async fn fallocate(&self, request: &Request, args: &abi::FallocateIn) -> Result {
         let (erases, grows) = convert::allocation(args)?;
-        let handle = self.handle_to_write(args.handle, !caller::keeps_set_id(request)).await?;
+        let handle =
+            self.handle_to_write(request, args.handle, !caller::keeps_set_id(request)).await?;
         let end = args.offset.saturating_add(args.len);
         if erases {
             self.client.punch(handle, args.offset, end).await?;
@@ -333,6 +352,12 @@ impl Server {
 
     fn may_be_locked(&self, ino: Ino) -> bool {
         self.client.has_locks(ino) || self.files.lockers.borrow().values().any(|it| it.0 == ino)
+    }
+
+    /// A handle that 0.4.0 has opened does not say.
+    fn is_nfsds(&self, request: &Request, at: u64) -> bool {
+        self.ledger.handles.get(at).is_some_and(|it| it.is_nfsds == 1)
+            || nfsd::may_be_thread(request.pid)
     }
 
     pub(super) fn is_open_in_nfsd(&self, ino: Ino) -> bool {

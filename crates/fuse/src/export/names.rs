@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
-use baton_client::{Expected, Listing};
+use baton_client::{Expected, Listing, Renamed};
 use baton_fuse_proto::{
     abi, convert,
     request::{Node, Request},
@@ -12,12 +12,18 @@ use baton_host::Map;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Entry, Kind, Name, NewInode, RenameMode},
+    token::Use,
 };
+use futures::future::join_all;
 
-use super::server::{Server, later_or};
+use super::{
+    scope::TOP,
+    server::{Server, later_or},
+};
 use crate::ops::{
-    Result,
+    Result, check_other_nodes,
     owner::{OwnersRights, loses_set_group},
+    pushes_for_rename,
     rights::{Act, Rights},
 };
 
@@ -111,13 +117,15 @@ impl Server {
     }
 
     pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
+        // The kernel asks this before it uses a name in the directory, so later requests are for the same one.
+        let ino = if request.node == TOP { self.scope.find_top().await? } else { request.ino };
         // A handle comes with it when the kernel is about to read.
-        let attr = match self.client.cached_attr(request.ino) {
+        let attr = match self.client.cached_attr(ino) {
             Some(attr) => attr,
             None if args.flags & abi::flag::GETATTR_HANDLE == 0 => {
-                Box::pin(self.client.stat(request.ino)).await?
+                Box::pin(self.client.stat(ino)).await?
             }
-            None => Box::pin(self.client.stat_for_read(request.ino)).await?,
+            None => Box::pin(self.client.stat_for_read(ino)).await?,
         };
         if args.flags & abi::flag::GETATTR_HANDLE != 0 && self.has_lost_locks(args.handle) {
             return self.client_handle(args.handle).await.map(drop);
@@ -162,6 +170,9 @@ impl Server {
         let is_by_name = args.valid & abi::set::HANDLE == 0;
         if !is_by_name {
             self.client_handle(args.handle).await?;
+        } else {
+            check_other_nodes(&self.client, &self.client.stat(ino).await?, Some(Use::Write))
+                .await?;
         }
         if set.drop_privileges {
             set.drop_set_group = loses_set_group(request, &self.client.stat(ino).await?);
@@ -194,6 +205,9 @@ impl Server {
         let victim = self.victim(request, request.ino, name).filter(|_| directory);
         let remove = || self.client.remove(request.ino, name, directory, victim, request.caller);
         let removed = self.if_allowed(request, &[Act::ChangeName(request.ino, name)], remove).await;
+        if let Some(dir) = victim.filter(|_| removed.is_ok()) {
+            self.client.push_place(dir).await;
+        }
         self.answer_change(request, victim, removed)
     }
 
@@ -210,7 +224,18 @@ impl Server {
         let expected = Expected { victim, ..Default::default() };
         let rename = || self.client.rename(from, to, mode, expected, request.caller);
         let acts = [from, to].map(|(dir, name)| Act::ChangeName(dir, name));
-        self.answer_change(request, victim, self.if_allowed(request, &acts, rename).await.map(drop))
+        let renamed = self.if_allowed(request, &acts, rename).await;
+        if let Ok(renamed @ Renamed { moved, other, .. }) = renamed {
+            // Other mounts' kernels keep paths of their own.
+            let entries = [moved].into_iter().chain(other.filter(|it| *it != moved));
+            let dirs = entries.filter(|it| it.kind == Kind::Dir);
+            join_all(dirs.map(|it| self.client.push_place(it.ino))).await;
+            let swapped = other.filter(|_| mode == RenameMode::Exchange);
+            if let Some(pushes) = pushes_for_rename(&self.client, [from, to], renamed, swapped) {
+                pushes.await;
+            }
+        }
+        self.answer_change(request, victim, renamed.map(drop))
     }
 
     fn answer_change(&self, request: &Request, victim: Option<Ino>, outcome: Result) -> Result {

@@ -17,7 +17,7 @@ use baton_fuse_proto::{
     convert,
     request::{self, Node, Op, Request},
 };
-use baton_fuse_sys::{connection::Connection, device::Device, nfsd, pool::Pool};
+use baton_fuse_sys::{connection::Connection, device::Device, nfsd, pool::Pool, stack::Stack};
 use baton_host::Host;
 use baton_wire::{
     Errno, Ino, SessionId,
@@ -345,6 +345,10 @@ impl Server {
             Op::GetXattr { name, room } => {
                 Box::pin(self.scope.check_ino(ino)).await?;
                 let xattrs = Box::pin(client.xattrs(ino)).await?;
+                // Or the kernel would keep an access control list.
+                if attrs::ACLS.contains(&&name[..]) {
+                    self.device.drop_attr(request.node);
+                }
                 self.answer(request, &convert::xattr(&xattrs, &name, room)?[..])
             }
             Op::ListXattr { room } => {
@@ -391,7 +395,9 @@ impl Rights for Server {
         }
     }
 
-    async fn is_in_chown(&self, _: &Request) -> bool {
-        false
+    async fn is_in_chown(&self, request: &Request) -> bool {
+        Box::pin(Stack::of_caller(self.host(), request.pid))
+            .await
+            .is_some_and(|it| it.is_in_chown())
     }
 }

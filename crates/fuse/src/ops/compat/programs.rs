@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 
+use baton_client::Client;
 use baton_fuse_coherence::OpenFlags;
 use baton_fuse_proto::request::Request;
 use baton_host::Map;
@@ -16,6 +17,14 @@ use crate::ops::{Filesystem, Result};
 
 pub fn use_of(flags: OpenFlags) -> Option<Use> {
     if flags.runs() { Some(Use::Run) } else { flags.writes().then_some(Use::Write) }
+}
+
+/// Fails if another node has the other use. A file that nobody may run costs nothing.
+pub async fn check_other_nodes(client: &Client, attr: &Attr, what: Option<Use>) -> Result {
+    match what {
+        Some(what) if attr.mode & 0o111 != 0 => Box::pin(client.check_use(attr.ino, what)).await,
+        _ => Ok(()),
+    }
 }
 
 /// The handles of each file that have each use.
@@ -77,20 +86,9 @@ impl Filesystem {
         if self.uses.handles(ino, Use::Write).is_empty()
             && let Some(attr) = self.caches.with_inode(ino, |inode| *inode.told())
         {
-            self.check_other_nodes(&attr, Some(Use::Write)).await?;
+            check_other_nodes(&self.client, &attr, Some(Use::Write)).await?;
         }
         Ok(())
-    }
-
-    /// Fails if another node has the other use. Writing a file that nobody may run costs nothing.
-    pub(in crate::ops) async fn check_other_nodes(&self, attr: &Attr, what: Option<Use>) -> Result {
-        match what {
-            // The leader must hear of each runner, even if the mode has changed since the kernel checked it.
-            Some(what) if what == Use::Run || attr.mode & 0o111 != 0 => {
-                Box::pin(self.client.check_use(attr.ino, what)).await
-            }
-            _ => Ok(()),
-        }
     }
 
     pub async fn is_in_use(&self, ino: Ino, what: Use) -> bool {

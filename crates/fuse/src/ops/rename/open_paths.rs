@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use baton_client::Renamed;
+use baton_client::{Client, Renamed};
 use baton_fuse_coherence::Need;
 use baton_fuse_proto::{
     abi,
@@ -43,30 +43,41 @@ pub(in crate::ops) struct OpenPaths {
     announcing: Cell<usize>,
 }
 
+/// `None` if no other mount needs to hear of it as a rename of files.
+pub fn pushes_for_rename<'a>(
+    client: &'a Client,
+    names: [(Ino, &Name); 2],
+    Renamed { moved, other, is_watched }: Renamed,
+    swapped: Option<Entry>,
+) -> Option<impl Future + use<'a>> {
+    if !is_watched && swapped.is_none()
+        || other == Some(moved)
+        || swapped.iter().chain([&moved]).any(|it| it.kind != Kind::File)
+    {
+        return None;
+    }
+    let [from, to] = names.map(|(dir, name)| (dir, name.clone()));
+    let (number, swapped) = (client.rpc().host().random(), swapped.map(|it| it.ino));
+    let push = |ino, names, swapped| {
+        client.push(ino, Lasting::Renamed(Box::new(FileRename { number, names, swapped })))
+    };
+    let back = swapped.map(|ino| push(ino, [to.clone(), from.clone()], Some(moved.ino)));
+    Some(join_all(back.into_iter().chain([push(moved.ino, [from, to], swapped)])))
+}
+
 impl Filesystem {
     /// Has other mounts follow our own rename of files, before it is answered.
     pub(in crate::ops) async fn announce_rename(
         &self,
         places: [(Node, &Name); 2],
-        Renamed { moved, other, is_watched }: Renamed,
+        renamed: Renamed,
         swapped: Option<Entry>,
     ) {
-        if !is_watched && swapped.is_none()
-            || other == Some(moved)
-            || swapped.iter().chain([&moved]).any(|it| it.kind != Kind::File)
-        {
-            return;
-        }
-        let [from, to] = places.map(|(dir, name)| (self.caches.ino_of(dir), name.clone()));
-        let (number, swapped) = (self.host().random(), swapped.map(|it| it.ino));
-        let push = |ino, names, swapped| {
-            self.client.push(ino, Lasting::Renamed(Box::new(FileRename { number, names, swapped })))
-        };
-        let back = swapped.map(|ino| push(ino, [to.clone(), from.clone()], Some(moved.ino)));
+        let names = places.map(|(dir, name)| (self.caches.ino_of(dir), name));
+        let Some(pushes) = pushes_for_rename(&self.client, names, renamed, swapped) else { return };
         // Until the reply, the kernel has the old names.
         let _closure = self.caches.close(&places.map(|(dir, _)| dir));
-        let pushes = back.into_iter().chain([push(moved.ino, [from, to], swapped)]);
-        self.announcing(join_all(pushes)).await;
+        self.announcing(pushes).await;
     }
 
     /// Waits for other mounts, with a directory's lock. They may be waiting for us likewise, so meanwhile we keep

@@ -1,0 +1,91 @@
+//! What a gateway's mount must do as any other does, beside the farm.
+
+use std::{io::Write, process::Command};
+
+use super::*;
+
+#[test]
+fn the_farms_paths_follow_a_gateways_moves_and_removals() {
+    cluster_exporting(&["/"]).sh(r#"top=$PWD
+           mkdir -p mnt/0/wip/frames mnt/0/gone
+           exec 7>mnt/0/draft
+           mv mnt/5/draft mnt/5/scene
+           [[ $(readlink /proc/$$/fd/7) == */scene ]]
+           cd mnt/0/wip/frames
+           mv $top/mnt/5/wip $top/mnt/5/final
+           [[ $(readlink /proc/$$/cwd) == */final/frames ]]
+           cd $top/mnt/0/gone
+           rmdir $top/mnt/5/gone
+           [[ $(readlink /proc/$$/cwd) == */gone\ \(deleted\) ]]"#);
+}
+
+#[test]
+fn a_program_that_runs_on_the_farm_cannot_be_overwritten() {
+    let cluster = cluster_exporting(&["/"]);
+    cluster.sh("cp /bin/sleep mnt/0/sleep");
+    let mut job = Command::new(cluster.mount(FARM).join("sleep")).arg("600").spawn().unwrap();
+    let path = cluster.mount(GATEWAY).join("sleep");
+    let opened = File::options().write(true).open(&path).map(drop);
+    let name = CString::new(path.as_os_str().as_bytes()).unwrap();
+    // SAFETY: it only reads the name.
+    let cut = unsafe { libc::truncate(name.as_ptr(), 0) };
+    let cause = io::Error::last_os_error();
+    job.kill().and_then(|()| job.wait()).unwrap();
+    assert!(opened.is_err_and(|it| has(it, libc::ETXTBSY)));
+    assert!(cut == -1 && has(cause, libc::ETXTBSY));
+    cluster.sh("cp /bin/true mnt/5/sleep");
+}
+
+#[test]
+fn a_descriptor_shows_the_newest_access_control_list() {
+    let cluster = cluster_exporting(&["/"]);
+    cluster.sh("touch mnt/0/plate; setfacl -m u:6001:r,u:6002:r mnt/0/plate");
+    let file = File::open(cluster.mount(GATEWAY).join("plate")).unwrap();
+    let len = || rustix::fs::fgetxattr(&file, "system.posix_acl_access", &mut [0; 256]).unwrap();
+    let before = len();
+    cluster.sh("setfacl -x u:6002 mnt/0/plate");
+    assert_eq!(len(), before - 8);
+}
+
+#[test]
+fn set_id_bits_are_cleared_as_on_a_local_disk() {
+    cluster_exporting(&["/"]).sh(&format!(
+        r#"{REFUSED}
+           as() {{ setpriv --reuid $1 --regid $1 --groups $2 "${{@:3}}"; }}
+           make() {{ install -o 6001 -g 5000 -m $1 /dev/null mnt/0/f; }}
+           has() {{ [ $(stat --format %a mnt/0/f) = $1 ]; }}
+           bare_chown=(/usr/bin/python3 -c 'import os; os.chown("mnt/5/f", -1, -1)')
+           make 2767; as 6002 5000 sh -c 'echo x >>mnt/5/f'; has 2767
+           as 6002 5002 sh -c 'echo x >>mnt/5/f'; has 767
+           make 2767; as 6002 5002 fallocate -l 9 mnt/5/f; has 767
+           make 6777; refused 'not permitted' as 6002 5002 "${{bare_chown[@]}}"; has 6777
+           as 6001 5000 "${{bare_chown[@]}}"; has 777"#
+    ));
+}
+
+#[test]
+fn a_long_append_is_whole() {
+    const LEN: usize = 3 << 20;
+    let cluster = cluster_exporting(&["/"]);
+    let open =
+        |node| File::options().append(true).create(true).open(cluster.mount(node).join("log"));
+    let (mut farm, mut here) = (open(FARM).unwrap(), open(GATEWAY).unwrap());
+    std::thread::scope(|scope| {
+        let writer =
+            scope.spawn(move || (0..10).for_each(|_| here.write_all(&vec![b'x'; LEN]).unwrap()));
+        while !writer.is_finished() {
+            farm.write_all(b"\n").and_then(|()| farm.sync_data()).unwrap();
+        }
+    });
+    let log = fs::read(cluster.mount(FARM).join("log")).unwrap();
+    assert!(log.split(|it| *it == b'\n').all(|it| it.len() % LEN == 0), "a record is torn");
+}
+
+#[test]
+fn a_copy_from_an_open_file_has_what_the_farm_has_added() {
+    let cluster = cluster_exporting(&["/"]);
+    let [from, to] = ["log", "copy"].map(|it| open_to_write(&cluster.mount(GATEWAY).join(it)));
+    cluster.sh("printf new >>mnt/0/log");
+    let len = rustix::fs::copy_file_range(&from, None, &to, None, 99).unwrap();
+    assert_eq!(len, 3, "the copy ends early");
+}
