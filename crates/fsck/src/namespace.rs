@@ -42,13 +42,29 @@ pub struct Namespace {
     pub pending: Set<Ino>,
 }
 
-/// A broken rule. Two are equal only if the inode has not changed between them.
+/// A broken rule. Two are equal only if no inode that it rests on has changed between them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Flaw {
-    DanglingName { dir: Ino, name: Name, ino: Ino },
-    LinkCount { ino: Ino, version: u64, recorded: u32, counted: u32 },
-    Detached { ino: Ino, version: u64 },
-    StrayExtents { ino: Ino },
+    DanglingName {
+        dir: Ino,
+        name: Name,
+        ino: Ino,
+    },
+    LinkCount {
+        ino: Ino,
+        version: u64,
+        recorded: u32,
+        counted: u32,
+    },
+    /// If it is its own ancestor, `cycle` has every member's version: they were read at different times.
+    Detached {
+        ino: Ino,
+        version: u64,
+        cycle: Vec<(Ino, u64)>,
+    },
+    StrayExtents {
+        ino: Ino,
+    },
 }
 
 impl Flaw {
@@ -58,6 +74,11 @@ impl Flaw {
         | Self::Detached { ino, .. }
         | Self::StrayExtents { ino }) = self;
         *ino
+    }
+
+    pub fn rests_on_any(&self, inos: &Set<Ino>) -> bool {
+        inos.contains(&self.ino())
+            || matches!(self, Self::Detached { cycle, .. } if cycle.iter().any(|it| inos.contains(&it.0)))
     }
 }
 
@@ -116,7 +137,7 @@ impl Namespace {
         for (&ino, inode) in &self.inodes {
             let (version, recorded, counted) = (inode.version, inode.nlink, self.count(ino, inode));
             if inode.kind == Kind::Dir && recorded > 0 && self.is_detached(ino, inode) {
-                flaws.insert(Flaw::Detached { ino, version });
+                flaws.insert(Flaw::Detached { ino, version, cycle: self.cycle(ino) });
             } else if recorded != counted {
                 flaws.insert(Flaw::LinkCount { ino, version, recorded, counted });
             }
@@ -170,7 +191,16 @@ impl Namespace {
     fn is_detached(&self, ino: Ino, inode: &Inode) -> bool {
         ino != Ino::ROOT
             && (!matches!(self.links_to(ino), [link] if link.dir == inode.parent)
-                || self.ancestors(ino).any(|dir| dir == ino))
+                || self.is_in_cycle(ino))
+    }
+
+    fn is_in_cycle(&self, dir: Ino) -> bool {
+        self.ancestors(dir).any(|it| it == dir)
+    }
+
+    fn cycle(&self, dir: Ino) -> Vec<(Ino, u64)> {
+        let members = self.is_in_cycle(dir).then(|| self.ancestors(dir)).into_iter().flatten();
+        members.map(|ino| (ino, self.inodes[&ino].version)).collect()
     }
 
     /// Whether the directory is its own ancestor, and has the lowest number in that cycle.

@@ -62,7 +62,7 @@ pub async fn repair(
             return noted.map_err(|_| Error::NoCouncil);
         }
         // A transaction that is held up looks like one whose other half was lost.
-        survey.flaws.retain(|flaw| !survey.namespace.pending.contains(&flaw.ino()));
+        survey.flaws.retain(|flaw| !flaw.rests_on_any(&survey.namespace.pending));
         let is_detached = |flaw: &Flaw| matches!(flaw, Flaw::Detached { .. });
         if survey.flaws.iter().any(is_detached) {
             // Until then, what is below those has no path to be listed by.

@@ -130,3 +130,23 @@ fn two_directories_inside_each_other_are_detached() {
         ["<inode 2>/b/a: is detached from the tree", "<inode 3>/a/b: is detached from the tree"]
     );
 }
+
+/// Each survey reads 2 while it is in 4, and 4 while it is below 2. Only 3, between them, stands still.
+#[test]
+fn surveys_do_not_agree_on_a_loop_whose_members_have_moved_between_them() {
+    let survey = |version| {
+        let moving = |mut record| {
+            if let Record::Inode(attr) = &mut record {
+                attr.version = version;
+            }
+            record
+        };
+        let (still, moved) =
+            (inode(3, D, 3, 2), [inode(2, D, 3, 4), inode(4, D, 3, 3)].map(moving));
+        let rest = [inode(1, D, 2, 1), still, name(4, "a", 2, D), name(2, "still", 3, D)];
+        let records = [&moved[..], &rest, &[name(3, "b", 4, D)]].concat();
+        read(&[&records], Set::default()).namespace.flaws()
+    };
+    assert_eq!(survey(1).intersection(&survey(1)).count(), 3);
+    assert_eq!(survey(1).intersection(&survey(2)).next(), None);
+}
