@@ -215,3 +215,22 @@ for name, uid in ('other', 0), ('own', 555):
         grep -x 'root node 0 permissions show/' report"#;
     run(&Cluster::up(), &format!("{TREE}{script}"));
 }
+
+/// The first line comes before any other shard's, whose positions are still at the start.
+#[test]
+fn a_cursor_of_a_run_that_began_at_a_time_gives_nothing_from_before_that_time() {
+    let script = r#"
+        for number in $(seq 10); do mkdir mnt/0/show/$number; : >mnt/0/show/$number/old; done
+        sleep 2; began=$(date +%s); sleep 1
+        for number in $(seq 10); do : >mnt/0/show/$number/new; done
+        python3 -c "import json, subprocess, time
+def audit(since):
+    lines = subprocess.check_output(['baton', 'audit', '/show', '--json', '--since', since])
+    return [json.loads(it) for it in lines.splitlines()]
+first, *rest = audit(f'{int(time.time()) + 1 - $began}s')
+paths = lambda events: sorted(it['path'] for it in events)
+resumed = audit(first['cursor'])
+assert len(rest) > 0 and paths(resumed) == paths(rest), resumed
+assert paths(audit(resumed[0]['cursor'])) == paths(resumed[1:])""#;
+    run(&Cluster::up_with(&["--mounts", "1"]), &format!("{TREE}{script}"));
+}
