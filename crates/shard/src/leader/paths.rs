@@ -133,9 +133,11 @@ impl Leader {
         asked_at: Time,
     ) -> Result<Sight, Refusal> {
         let occasion = Occasion(position, time, asked_at);
+        // An exchange's entry is what came to the name. What left it may be a directory.
+        let moves_a_tree = action == Action::Exchange || other.is_some() && entry.kind == Kind::Dir;
         let is_wanted = |hops: &[Hop]| {
             let shared = shared_with(filter, hops);
-            let moves_all = other.is_some() && entry.kind == Kind::Dir && shared == hops.len();
+            let moves_all = moves_a_tree && shared == hops.len();
             (shared == filter.path.len() || moves_all) && is_visible(filter, hops)
         };
         let Some(hops) = self.hops_to(&place, entry.ino, occasion, THEN).await? else {

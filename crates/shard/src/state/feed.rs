@@ -28,6 +28,8 @@ const PAGE_BYTES: usize = 960;
 const FRONT_MAX: usize = 40;
 /// An item begins with its position, its time and the length of the rest.
 const HEADER: usize = 8 + 8 + 2;
+/// A write takes the place of a like one that is no further from it. A busy writer saves every second.
+const MERGE_WITHIN: u64 = 2 * NANOS_PER_SECOND as u64;
 
 /// The wall clock, in nanoseconds since 1970.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -165,7 +167,9 @@ pub fn write(records: Records, index: u64, now: Timestamp, notes: Vec<Note>) {
         let len = (added.len() - start) as u16;
         added[start - 2..start].copy_from_slice(&len.to_le_bytes());
         if matches!(body, Body::Event(Event { action: Action::Write, .. })) {
-            kept = without(&open, &added[start..]);
+            let is_near =
+                |it: Item| level < Level(10) || it.time.0.abs_diff(time.0) <= MERGE_WITHIN;
+            kept = without(&open, |it| it.body == &added[start..] && is_near(it));
         }
     }
     let mut len = kept[0].len() + kept[1].len() + added.len();
@@ -184,18 +188,27 @@ pub fn write(records: Records, index: u64, now: Timestamp, notes: Vec<Note>) {
     records.store(Space::FeedHead.key(), row);
 }
 
-/// What is before and after an item with this body. So a stream of writes does not push all else out of the feed,
+/// What is before and after the item that a write replaces. So a stream of writes does not push all else out of the feed,
 /// and whoever has read the earlier one is told of the later one too.
-fn without<'a>(page: &'a [u8], body: &[u8]) -> [&'a [u8]; 2] {
+fn without(page: &[u8], is_replaced: impl Fn(Item) -> bool) -> [&[u8]; 2] {
     let mut start = 0;
     for item in items(page) {
         let end = start + HEADER + item.body.len();
-        if item.body == body {
+        if is_replaced(item) {
             return [&page[..start], &page[end..]];
         }
         start = end;
     }
     [page, &[]]
+}
+
+/// Call it at each snapshot. No write then replaces one from before it, so the feed shows which snapshots have a write.
+pub fn close_page(records: Records) {
+    let head = records.feed_head();
+    if let Some(last) = items(&head.open).last() {
+        records.put(page_key(last.position), &head.open);
+        records.put(Space::FeedHead.key(), &Head { open: Bytes::new(), ..head });
+    }
 }
 
 /// Drops up to `pages` of the oldest, until no more than `bytes` are left.

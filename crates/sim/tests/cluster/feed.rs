@@ -488,6 +488,44 @@ fn a_stream_of_writes_leaves_few_events_and_always_one_after_its_last() {
 }
 
 #[test]
+fn a_write_stays_on_record_if_the_next_comes_after_a_pause_or_a_snapshot() {
+    play_once(0, async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("scene"), 0).await.unwrap();
+        s.a.close(handle).await.unwrap();
+        let write = async || {
+            let handle = s.a.open(ino, true).await.unwrap();
+            s.a.write(ino, handle, 0, text("data")).await.unwrap();
+            s.a.close(handle).await.unwrap();
+            audit(s, below("scene")).await.iter().filter(|it| *it == "Write scene").count()
+        };
+        let snapshots = s.snapshots().await;
+        assert_eq!(write().await, 1);
+        s.world.sleep(3 * SECOND).await;
+        assert_eq!([write().await, write().await], [2, 2]);
+        snapshots.take("between").await.unwrap();
+        assert_eq!([write().await, write().await], [3, 3]);
+    });
+}
+
+#[test]
+fn a_watcher_hears_when_a_directory_above_it_is_exchanged_with_a_file() {
+    play_once(0, async |s| {
+        let current = s.open_directory(ROOT, "current").await;
+        s.open_directory(current, "frames").await;
+        s.a.put(ROOT, &name("next"), 0, text("1")).await.unwrap();
+        let mut cursor = Cursor::default();
+        let mut news = async || {
+            let (events, _) = catch_up(s, below("current/frames"), &mut cursor).await;
+            Vec::from_iter(events.iter().map(line))
+        };
+        news().await;
+        let (one, other) = (name("current"), name("next"));
+        s.a.rename((ROOT, &one), (ROOT, &other), RenameMode::Exchange).await.unwrap();
+        assert_eq!(news().await, ["Exchange current next"]);
+    });
+}
+
+#[test]
 fn a_restore_is_in_the_feed() {
     play_once(0, async |s| {
         let shot = s.open_directory(ROOT, "shot").await;
