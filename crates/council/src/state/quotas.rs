@@ -29,6 +29,16 @@ impl Writer<'_> {
         }
     }
 
+    /// Gives each quota a new project, which the shards then hand down to all that is below its top.
+    pub(super) fn recount_quotas(&mut self) {
+        for (old, quota) in self.map().quotas.clone() {
+            if let Ok(new) = u32::try_from(self.map().version + 2).map(ProjectId) {
+                self.change(MapChange::Quota(old, None));
+                self.change(MapChange::Quota(new, Some(quota)));
+            }
+        }
+    }
+
     pub(super) fn remove_quota(&mut self, project: ProjectId) {
         if self.map().quotas.contains_key(&project) {
             self.change(MapChange::Quota(project, None));

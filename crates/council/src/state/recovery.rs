@@ -227,6 +227,7 @@ impl Writer<'_> {
     }
 
     pub(super) fn note_repair(&mut self, shards: &[(ShardId, u64)]) {
+        let awaited_repair = self.map().awaits_repair();
         for &(shard, index) in shards {
             if let Some(mut info) = self.map().shards.get(&shard).cloned()
                 && let Some(origin) = info.seats.origin.as_mut().filter(|it| it.index == index)
@@ -234,6 +235,10 @@ impl Writer<'_> {
                 origin.is_repaired = true;
                 self.change(MapChange::Shard(shard, info));
             }
+        }
+        // A shard that has forgotten a step of a recount leaves no flaw for the repair to find.
+        if awaited_repair && !self.map().awaits_repair() && self.entry_level() >= Level(10) {
+            self.recount_quotas();
         }
     }
 

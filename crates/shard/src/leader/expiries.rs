@@ -181,9 +181,12 @@ impl Leader {
             && !self.expiries.authors.borrow().iter().any(is_due)
     }
 
+    /// A new snapshot takes two fences: the second shows a recovery that the first was committed.
     fn lacks_snapshots_of(&self, map: &ClusterMap) -> bool {
         let records = self.records();
-        records.snapshots_after(&self.snapshots_to_keep(map), map.expiry) != records.snapshots()
+        records.fence_in_doubt().is_some()
+            || records.snapshots_after(&self.snapshots_to_keep(map), map.expiry)
+                != records.snapshots()
     }
 
     /// Snapshots ride along with a fence, and so do the nodes that have been forgotten since the last.

@@ -103,7 +103,8 @@ impl Leader {
     /// Keeps those under which something is counted, and the latest, whose orphans may yet be written to.
     fn heirs_after(&self, Tops { projects, mut heirs, .. }: Tops) -> Vec<(ProjectId, ProjectId)> {
         let map = self.map.get();
-        let ended = projects.into_iter().filter(|(_, it)| !map.quotas.contains_key(it));
+        // What a recount of a quota leaves in its former project is not below its top, and may be anywhere.
+        let ended = projects.into_iter().filter(|(top, _)| map.quota_on(*top).is_none());
         let ended = ended.filter_map(|(top, it)| Some((it, self.records().inode(top)?.project)));
         heirs.extend(ended.filter(|(_, heir)| *heir != ProjectId::NONE));
         let share = QUOTAS_MAX.div_ceil(map.shards.len().max(1));

@@ -30,7 +30,9 @@ impl Leader {
         }
         self.know_expiry(snapshot).await;
         self.ready().await?;
-        let (fenced, applied) = (self.records().expiries().fenced, self.group.applied());
+        let is_certain = || self.records().fence_in_doubt().is_none_or(|after| snapshot <= after);
+        self.fenced.until(is_certain).await;
+        let (fenced, applied) = (self.records().committed_fence(), self.group.applied());
         loop {
             let kept = self.tokens.borrow().kept_before(applied);
             if kept.is_empty() {
@@ -67,13 +69,13 @@ impl Leader {
         Ok(self.records().changed_between(ask.old, ask.new, &ask.from))
     }
 
-    /// Those in the map, but for any that the survivors of this shard had missed when it was refounded.
-    /// Taken up now, it would show an older state than it has shown before. None is taken from then until
+    /// Those in the map, but for any that this shard was refounded without, or without proof of its commit.
+    /// Taken up now, it could show an older state than it has shown before. None is taken from then until
     /// the repair, and by then the fence is past them all.
     pub(super) fn snapshots_to_keep(&self, map: &ClusterMap) -> Vec<u64> {
         let origin = map.shards.get(&self.shard).and_then(|info| info.seats.origin.as_ref());
         let is_refounded = origin.is_some_and(|origin| !origin.is_repaired);
-        let fenced = self.records().expiries().fenced;
+        let fenced = self.records().committed_fence();
         let kept = map.snapshots.iter();
         let kept =
             kept.filter(|(number, it)| **number <= fenced || !(is_refounded && it.is_suspect));

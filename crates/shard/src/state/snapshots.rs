@@ -1,9 +1,11 @@
 //! Which snapshots a shard keeps, and giving back what only dropped ones needed (I7).
 
+use baton_wire::Level;
 use bytes::Bytes;
 
 use super::{
     extents::WEIGHED_LEVEL,
+    feed,
     past::{Keeping, Slot},
     reclaim,
     records::{Key, Records, Space},
@@ -31,6 +33,19 @@ impl Records<'_> {
         kept
     }
 
+    /// Snapshots after this number came with the latest fence, and no later one shows that it was committed.
+    ///
+    /// A recovery also applies what a deposed leader had appended, which may put a snapshot in another place than the
+    /// shard has shown. But a leader draws each fence up only once it has applied the one before.
+    pub fn fence_in_doubt(self) -> Option<u64> {
+        self.get(Space::FenceInDoubt.key())
+    }
+
+    /// Up to this number, every log that has a snapshot has it in the same place.
+    pub fn committed_fence(self) -> u64 {
+        self.fence_in_doubt().unwrap_or_else(|| self.expiries().fenced)
+    }
+
     pub fn has_had_snapshots(self) -> bool {
         self.has(Space::Snapshots.key())
     }
@@ -43,6 +58,12 @@ impl Records<'_> {
 /// Comes just before the fence is raised to `through`.
 pub fn follow(records: Records, listed: &[u64], through: u64) {
     let (before, after) = (records.snapshots(), records.snapshots_after(listed, through));
+    if records.table.level() >= Level(10) && after.last() > before.last() {
+        records.put(Space::FenceInDoubt.key(), &records.expiries().fenced);
+        feed::close_page(records);
+    } else if records.fence_in_doubt().is_some() {
+        records.delete(Space::FenceInDoubt.key());
+    }
     if before == after {
         return;
     }

@@ -3,7 +3,9 @@
 mod halfway;
 mod leftovers;
 mod policy;
+mod quotas;
 mod returns;
+mod snapshots;
 mod versions;
 
 use std::{
@@ -28,7 +30,7 @@ use baton_world::{DiskFaults, Envelope, Verdict};
 
 use crate::{
     disk_changes::{fill, tell},
-    script::{MILLI, MINUTE, ROOT, SECOND, big},
+    script::{MILLI, MINUTE, ROOT, SECOND, big, seed_offset},
 };
 
 const FILES: u8 = 36;

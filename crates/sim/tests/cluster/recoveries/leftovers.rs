@@ -6,7 +6,7 @@ use super::*;
 use crate::snapshots::FINISH_AND_RESOLVE;
 
 /// Makes `./far` on a shard that can lose three nodes while the root's does not. Gives those, and its other two.
-async fn make_far(cluster: &Cluster, mount: &Mount) -> (Ino, Vec<NodeId>, Vec<NodeId>) {
+pub async fn make_far(cluster: &Cluster, mount: &Mount) -> (Ino, Vec<NodeId>, Vec<NodeId>) {
     let map = cluster.map().await;
     let lost = nodes_of_a_shard(&map, 3);
     let (&shard, info) = map.shards.iter().rfind(|it| nodes_of(&it.1.seats)[..3] == lost).unwrap();
@@ -18,7 +18,7 @@ async fn make_far(cluster: &Cluster, mount: &Mount) -> (Ino, Vec<NodeId>, Vec<No
     }
 }
 
-async fn destroy_and_repair(cluster: &Cluster, lost: &[NodeId]) -> Vec<Problem> {
+pub async fn destroy_and_repair(cluster: &Cluster, lost: &[NodeId]) -> Vec<Problem> {
     destroy(cluster, lost);
     cluster.world.sleep(SECOND).await;
     cluster.world.clear_filter();
