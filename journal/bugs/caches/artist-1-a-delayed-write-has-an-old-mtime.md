@@ -8,4 +8,4 @@
 
 **Fix to try.** Date such a write at the leader, as appends are, or send its age. Settle it together with [artist-5](artist-5-two-clocks-date-one-programs-changes.md).
 
-**Test.** None yet.
+**Test,** which is expected to fail: `newer_than::a_write_that_waits_for_a_dead_reader_is_newer_than_a_target_built_meanwhile`, in the simulator.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Have the leader note a `stat` that it answers without the writer, and give the next commit a ctime no earlier than that.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `newer_than::a_buffered_write_that_a_backup_has_not_seen_is_newer_than_that_backup`, in the simulator.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Do not count a file that begins with `#!` for other nodes, or have a writer wait for a start that is under way.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `scripts::a_script_that_other_nodes_keep_starting_can_nearly_always_be_copied_over`, in the suite `calls`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Date every mtime by one clock, and have `status` warn of a leader's skew.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `newer_than::an_append_is_newer_than_its_nodes_last_write_though_the_leaders_clock_is_slow`, in the simulator.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Log whether an owner has had a mapping, and count only those. Call `note_written` for truncations and `fallocate`.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `readers::the_death_of_a_node_that_read_by_sendfile_fails_no_fsync`, in the suite `losses`.

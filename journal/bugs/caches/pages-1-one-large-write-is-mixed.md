@@ -8,4 +8,4 @@
 
 **Fix to try.** Keep the token until the call ends, as `client/src/pieces.rs` does for appends.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `whole_calls::two_nodes_large_writes_to_one_place_are_not_mixed`, in the suite `calls`.

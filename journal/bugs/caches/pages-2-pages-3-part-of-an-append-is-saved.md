@@ -8,4 +8,4 @@
 
 **Fix to try.** Upload batches as now, but commit only up to the end of a call.
 
-**Test.** None yet.
+**Tests,** which are expected to fail: `whole_calls::a_kill_leaves_no_part_of_a_large_append`, in the suite `calls`; `whole_calls::a_snapshot_has_no_part_of_a_large_append`, in the suite `calls`.

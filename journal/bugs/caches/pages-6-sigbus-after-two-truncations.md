@@ -8,4 +8,4 @@
 
 **Fix to try.** Settle a lengthening before it returns, if the file has watchers and this mount has shortened it since its `open`.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `regrowth::a_load_inside_a_file_that_was_cut_and_lengthened_raises_no_signal`, in the suite `mappings`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Open beneath the mount's root with `RESOLVE_NO_XDEV`, in `Door::ask_for_lifetime` too.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `covers::a_file_system_on_a_directory_that_was_polled_can_be_unmounted`, in the suite `guards`.

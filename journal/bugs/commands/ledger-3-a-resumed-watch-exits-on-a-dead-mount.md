@@ -8,4 +8,4 @@
 
 **Fix to try.** Take `ENOTCONN` and `EIO` there for "not mounted".
 
-**Test.** None yet.
+**Test,** which is expected to fail: `readers::a_resumed_watch_that_starts_on_a_dead_mount_waits_for_it`, in the suite `guards`.

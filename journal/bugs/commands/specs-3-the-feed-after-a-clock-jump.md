@@ -8,4 +8,4 @@
 
 **Fix to try.** Date events by a hybrid logical clock that mounts carry from each answer to their next change. At the least, give a gap.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `feed::clocks::a_watcher_misses_nothing_below_a_directory_that_moved_while_a_clock_was_ahead`, in the simulator.

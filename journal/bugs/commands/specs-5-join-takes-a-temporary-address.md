@@ -8,4 +8,4 @@
 
 **Fix to try.** Set `IPV6_PREFER_SRC_PUBLIC` on that socket, and log it when the node's own address has gone.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `addresses::join_does_not_take_a_temporary_address`, in the suite `guards`.

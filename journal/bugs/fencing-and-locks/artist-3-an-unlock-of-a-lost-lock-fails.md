@@ -8,4 +8,4 @@
 
 **Fix to try.** Let the unlock succeed, and leave the error to `close`. Or count the failed unlock as the job having been told.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `unlocks::a_worker_that_releases_a_lost_lock_as_a_library_does_can_go_on`, in the suite `fencing`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** None is known in the mount. CTDB should prevent it between gateways, and has not been tried.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `samba_locks::two_gateways_do_not_both_grant_an_exclusive_lock_through_handles_that_only_read`, in the suite `gateways`.

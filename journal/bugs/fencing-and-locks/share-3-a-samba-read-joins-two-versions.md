@@ -8,4 +8,4 @@
 
 **Fix to try.** After a short read, refuse a call that goes on from there if the file's version has moved.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `samba_calls::a_read_past_the_end_does_not_join_two_locked_versions`, in the suite `gateways`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Answer Samba's `COPY_FILE_RANGE` with a checked read, or with an error that makes it use `pread`.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `samba_calls::a_copy_on_the_server_does_not_read_half_of_a_locked_update`, in the suite `gateways`.

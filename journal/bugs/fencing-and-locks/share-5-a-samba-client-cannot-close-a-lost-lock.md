@@ -8,4 +8,4 @@
 
 **Fix to try.** Let Samba's threads walk to and examine directories.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `samba_calls::a_lost_lock_can_be_closed_in_a_share_below_the_root`, in the suite `gateways`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Let `can_afford` pass a shared lock whose session has the token, as `would_overflow` does.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `needless_waits::a_shared_lock_under_a_token_can_be_released_on_full_disks`, in the simulator.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Send only a few large files at once. One file that outlasts the link would also need its part kept.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `mishaps::a_pass_over_large_files_that_is_cut_short_does_not_start_again`, in the suite `runbook`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Write the mirror's id and the pass into the marker, and refuse if they differ.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `mishaps::a_restore_that_is_run_again_after_a_pass_does_not_mix_the_two`, in the suite `runbook`.

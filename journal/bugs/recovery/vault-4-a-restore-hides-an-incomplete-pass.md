@@ -8,4 +8,4 @@
 
 **Fix to try.** Keep the last pass's faults in the index. Have a restore print them, and exit with 1.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `mishaps::a_restore_from_an_incomplete_pass_names_what_it_lacks`, in the suite `runbook`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Answer with an error that says what to do. Deleting the index is no remedy: the next pass then leaves deleted files in `tree`.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `mishaps::a_restore_ends_though_a_block_of_the_index_is_bad`, in the suite `runbook`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Refuse a mount that is not of the configuration's cluster.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `mishaps::a_path_on_another_clusters_mount_is_not_taken_for_this_ones`, in the suite `runbook`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** On `EROFS`, restore from a private copy of the index.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `mishaps::a_read_only_vault_can_be_restored_from`, in the suite `runbook`.

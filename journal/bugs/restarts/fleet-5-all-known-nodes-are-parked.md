@@ -8,4 +8,4 @@
 
 **Fix to try.** Have the leader always call them, or note more nodes than the seats.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `absent_workstations::one_mounts_though_all_the_nodes_that_it_knew_have_been_parked`, in the simulator.

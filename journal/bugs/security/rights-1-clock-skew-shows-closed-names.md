@@ -8,4 +8,4 @@
 
 **Fix to try.** Use the hybrid clock of [specs-3](../commands/specs-3-the-feed-after-a-clock-jump.md), or require every setting within the measured skew to allow the user.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `feed::clocks::a_name_stays_hidden_though_its_shards_clock_was_ahead_of_the_closed_directorys`, in the simulator.

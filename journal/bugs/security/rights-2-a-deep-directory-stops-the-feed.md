@@ -8,4 +8,4 @@
 
 **Fix to try.** Keep answers through a retry, and have a shard answer with all the ancestors that it has.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `feed::outsiders::a_deep_closed_directory_does_not_stop_another_directorys_watcher`, in the simulator.

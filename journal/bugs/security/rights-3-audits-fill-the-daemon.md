@@ -8,4 +8,4 @@
 
 **Fix to try.** Give each user's readers one budget of bytes, divided among the shards.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `readers::one_users_audits_of_a_deep_directory_do_not_fill_the_daemon`, in the suite `guards`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Move the inode's place to a remaining name, or show nameless events only to operators.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `feed::outsiders::a_file_that_was_linked_into_a_closed_directory_is_not_reported_where_it_came_from`, in the simulator.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Walk on and keep only the top levels. Give no gap to a user who may not search a level that was found.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `feed::outsiders::a_deep_closed_directory_gives_another_directorys_watcher_no_gap`, in the simulator.

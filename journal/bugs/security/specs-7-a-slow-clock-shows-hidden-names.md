@@ -8,4 +8,4 @@
 
 **Fix to try.** Never date a row before the shard's last event. Other shards' events need the clock of [specs-3](../commands/specs-3-the-feed-after-a-clock-jump.md).
 
-**Test.** None yet.
+**Test,** which is expected to fail: `feed::clocks::a_name_stays_hidden_though_a_clock_was_behind_as_its_directory_was_opened`, in the simulator.

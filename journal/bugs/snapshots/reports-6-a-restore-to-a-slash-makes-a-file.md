@@ -8,4 +8,4 @@
 
 **Fix to try.** Refuse such a destination for anything but a directory.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `restores::a_destination_that_ends_in_a_slash_does_not_become_a_file`, in the suite `guards`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Make each directory writable on the way down.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `restores::a_refused_restore_leaves_nothing_though_its_directories_are_read_only`, in the suite `guards`.

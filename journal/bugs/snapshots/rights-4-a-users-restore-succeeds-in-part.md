@@ -8,4 +8,4 @@
 
 **Fix to try.** Compare each directory's names with the snapshot's before the rename.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `restores::a_users_restore_does_not_succeed_with_a_file_that_was_purged_meanwhile`, in the suite `guards`.

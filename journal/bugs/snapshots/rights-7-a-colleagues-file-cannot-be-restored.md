@@ -8,4 +8,4 @@
 
 **Fix to try.** Count it only if its entry, under the mask, gives a right.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `restores::a_user_can_restore_a_colleagues_file_in_a_show_that_a_list_closes`, in the suite `guards`.

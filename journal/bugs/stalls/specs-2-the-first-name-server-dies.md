@@ -8,4 +8,4 @@
 
 **Fix to try.** Dial each name's last addresses at once, and look it up in the background. Give commands a longer limit than the resolver's.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `addresses::a_file_can_be_saved_while_the_first_name_server_is_dead`, in the suite `guards`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Have `is_out_of_touch` count a mount that has said goodbye, and end the wait when the map shows the expiry settled.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `departures::a_rename_does_not_wait_for_a_transient_mount_that_has_stopped_cleanly`, in the suite `guards`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Do not wait for a slow watcher that has only been shown the file.
 
-**Test.** None yet.
+**Test,** which is expected to fail: `needless_waits::no_save_waits_for_a_slow_mount_that_only_polls_the_file`, in the simulator.
