@@ -37,11 +37,10 @@ fn join_does_not_take_a_temporary_address() {
         for side in farm desk; do
             unshare --net sh -c "touch $side; exec sleep 600" & declare $side=$!; await test -e $side
         done
-        enter $farm ip link add farm up type veth peer name desk netns $desk &&
-            enter $farm ip address add fd00::1/64 dev farm nodad || exit 0
-        enter $farm ip link set lo up
+        enter $farm sh -ec "ip link set lo up; ip link add farm up type veth peer name desk netns $desk
+            ip address add fd00::1/64 dev farm nodad" || exit 0
         enter $desk sh -ec 'cd /proc/sys/net/ipv6/conf/desk; echo 0 >accept_dad; echo 2 >use_tempaddr
-            ip link set desk up; ip address add fd00::2/64 dev desk mngtmpaddr nodad'
+            ip link set desk up; ip address add fd00::2/64 dev desk mngtmpaddr nodad' || exit 0
         is_ready() { [ "$(enter $desk ip -6 address show dev desk temporary -tentative)" ]; }
         await is_ready
 

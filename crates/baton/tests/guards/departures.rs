@@ -9,7 +9,7 @@ fn a_rename_does_not_wait_for_a_transient_mount_that_has_stopped_cleanly() {
         trap 'kill $(jobs -p) 2>/dev/null || true; wait; chattr -fi visitor?/mnt || true' EXIT
         cp -a conf/authority conf/0; net=$(sed -n 's/^listen = "\(.*\)\..*/\1/p' conf/0/node.toml)
         baton invite -c conf/0/node.toml --transient --token-file token &>invitation &
-        await grep -q 'baton join' invitation
+        await grep -q 'baton join' invitation; await test -s token
         for round in {1..5}; do
             home=visitor$round; mkdir mnt/0/$round.tmp
             baton $(grep -om1 'join [0-9.:]\+' invitation) --token-file token --address $net.10$round \
