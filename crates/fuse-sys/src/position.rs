@@ -61,7 +61,7 @@ impl Correction {
             drop(state);
             let _is_awaited = sender.send(());
             // A thread that has been interrupted stops before it takes any signal, so none is lost here.
-            await_stop(caller)?;
+            await_stop()?;
             let ends = {
                 let mut state = correction.state();
                 state.is_over = true;
@@ -93,12 +93,49 @@ fn trace(request: impl Into<i64>, thread: u32) -> Option<()> {
     (outcome == 0).then_some(())
 }
 
-/// `None` if the thread has ended instead.
-fn await_stop(thread: u32) -> Option<()> {
-    let (thread, mut status) = (thread as libc::pid_t, 0);
+/// Waits for the one thread that this one traces. `None` if that has ended instead.
+///
+/// It names no id: another thread's `execve` takes the main thread's, and a wait for that id is then never woken.
+fn await_stop() -> Option<()> {
+    let mut status = 0;
     // SAFETY: it only writes the status.
-    while unsafe { libc::waitpid(thread, &mut status, libc::__WALL) } != thread {
+    while unsafe { libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD) } < 0 {
         (std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted).then_some(())?;
     }
     libc::WIFSTOPPED(status).then_some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        process::{Command, Stdio},
+        time::Duration,
+    };
+
+    use super::*;
+
+    const PROGRAM: &str = "
+import os, threading, time
+def replace():
+    os.write(1, b'.'), os.read(0, 1), time.sleep(0.3), os.execvp('true', ['true'])
+threading.Thread(target=replace).start()
+time.sleep(100)";
+
+    #[test]
+    fn the_wait_for_a_main_thread_ends_when_another_calls_execve() {
+        let mut python = Command::new("python3");
+        python.args(["-c", PROGRAM]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut program = python.spawn().unwrap();
+        program.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        let (id, mut stdin, (sender, ended)) =
+            (program.id(), program.stdin.take().unwrap(), mpsc::channel());
+        thread::spawn(move || {
+            trace(libc::PTRACE_SEIZE, id).unwrap();
+            stdin.write_all(b".").unwrap();
+            sender.send(await_stop())
+        });
+        assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok(None));
+        assert!(program.wait().unwrap().success());
+    }
 }

@@ -20,6 +20,9 @@ A call that moves no position, such as `pwrite`, is no longer refused either.
 
 **Tests.** `gate::an_append_whose_holder_was_killed_is_not_refused`, in the `mappings` suite, which was expected to fail.
 
+**A fault in that fix.** A new tester (a model) had another thread call `execve` while the main thread was traced. That thread takes the main thread's id, so our wait for the id was never woken.
+Our copy of the descriptor then kept the dead program's `flock` for good, and no reload could finish. The wait now names no id. `the_wait_for_a_main_thread_ends_when_another_calls_execve`, in `fuse-sys`, shows it.
+
 ## What is left
 
 The refusal stays for a caller that cannot be traced within 5 s, as under a debugger or `strace`, and for one whose call the daemon cannot see, as through `io_uring`. Threads that share one descriptor and append at once can still leave a position that is too low.
