@@ -17,4 +17,11 @@ From then on nothing is overwritten, and at the end every file that has no name 
 
 **Cost.** One more rename for each deleted file, and its room comes back at the end of the pass and not at its start. One fault keeps all that its pass deletes.
 
+**Two faults in that fix,** found by a new tester (a model):
+
+- A file with two names was still lost if their renames were refused. Each name is placed through a spare link, which stayed behind and passed for a name in the copy. It is now removed, and named so that an attempt after a kill finds it.
+  The test is `a_file_with_two_names_is_kept_if_the_vault_refuses_their_move`, in the `runbook` suite.
+- A pass that only deleted could no longer free a full disk, since a name in the staging area takes room. With no room and no fault so far, the file is unlinked as in 0.4.0: one that lives on has a link in its slot by then.
+  The test is `a_pass_that_only_deletes_frees_a_vault_that_another_program_has_filled`.
+
 **Test.** `a_file_outlives_any_step_that_the_vault_refuses_wherever_it_is_killed`.

@@ -105,6 +105,29 @@ fn a_file_that_the_vault_refuses_is_reported_and_holds_up_no_other() {
 }
 
 #[test]
+fn a_file_with_two_names_is_kept_if_the_vault_refuses_their_move() {
+    let studio = Studio::up(5);
+    studio.sh(
+        r#"mkdir tree/from tree/to; echo rare > tree/from/one; ln tree/from/{one,two}; nightly
+        mount -rt tmpfs to vault/tree/to; trap 'umount vault/tree/to' EXIT
+        mv tree/from/* tree/to; refused 'to/' nightly
+        grep -rqx rare vault/kept"#,
+    );
+}
+
+#[test]
+fn a_pass_that_only_deletes_frees_a_vault_that_another_program_has_filled() {
+    let studio = Studio::up(5);
+    studio.sh(r#"mkdir vault tree/old; truncate -s 64M image; /sbin/mkfs.ext4 -q -m0 -b 4096 -N 10000 image
+        mount -o loop image vault; trap 'umount -l vault' EXIT; rmdir vault/lost+found
+        exec 3> vault/filler; rm vault/filler
+        seq -f tree/old/%g 4000 | xargs -P8 -n50 touch; nightly
+        rm -r tree/old
+        for try in one two; do cat /dev/zero >&3 2>/dev/null || sync -f vault; done
+        nightly; exec 3>&-; test ! -e vault/tree/old"#);
+}
+
+#[test]
 fn a_full_vault_keeps_the_last_version_and_takes_the_rest() {
     let studio = Studio::up(5);
     studio.sh("mkdir vault; mount -t tmpfs -o size=24m vault vault; trap 'umount vault' EXIT

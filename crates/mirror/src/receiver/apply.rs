@@ -29,7 +29,7 @@ use super::{
     index::{STEPS, Stamp},
     plan::{Action, GIVING, Step, TAKING},
     room::{BLOCK, Room},
-    stage::{PATCH, copy_range, leave},
+    stage::{PATCH, copy_range, hash_of, leave},
 };
 use crate::{
     dir::{Dir, below, dress, is_same_inode, shown, type_of},
@@ -202,7 +202,7 @@ impl<'a> Worker<'a> {
                 Some(_) if *keeps => self.keep(way, entry, |kept, new| dir.link(name, kept, new)),
                 Some(_) if *unlinks => {
                     let (bucket, limbo) = self.vault.staging.limbo(way, entry);
-                    dir.rename(name, bucket, &limbo)
+                    self.take_away(dir, name, (bucket, &limbo))
                 }
                 Some(_) => Ok(()),
             },
@@ -228,10 +228,8 @@ impl<'a> Worker<'a> {
                     }
                     false => {
                         let (bucket, limbo) = self.vault.staging.limbo(&[], &name);
-                        unless(
-                            all.rename(packed.as_bytes(), bucket, &limbo),
-                            &[ErrorKind::NotFound],
-                        )
+                        let taken = self.take_away(all, packed.as_bytes(), (bucket, &limbo));
+                        unless(taken, &[ErrorKind::NotFound])
                     }
                 }
             }
@@ -267,6 +265,19 @@ impl<'a> Worker<'a> {
         }
     }
 
+    /// A name in limbo takes room, and only deletions can free a full disk. A file that lives on has a link in its slot
+    /// by now, unless a step has failed.
+    fn take_away(&self, dir: &Dir, name: &[u8], (bucket, limbo): (&Dir, &[u8])) -> io::Result<()> {
+        dir.rename(name, bucket, limbo).or_else(|error| {
+            let is_full = matches!(Errno::from_io_error(&error), Some(Errno::NOSPC | Errno::DQUOT));
+            if is_full && !self.has_failed.load(Ordering::Relaxed) {
+                dir.remove(name)
+            } else {
+                Err(error)
+            }
+        })
+    }
+
     fn place(
         &self,
         dir: &Dir,
@@ -289,9 +300,13 @@ impl<'a> Worker<'a> {
             }
         }
         if !is_only_name {
-            let (_, spare) = self.vault.staging.slot(id, &format!(".{:x}", fastrand::u64(..)));
-            bucket.link(&slot, bucket, &spare)?;
-            return bucket.rename(&spare, dir, &name.0);
+            // One that was left behind would pass for a name in the copy, so the next attempt must find it.
+            let (_, spare) = self.vault.staging.slot(id, &format!(".{:x}", hash_of(way, name)));
+            unless(bucket.link(&slot, bucket, &spare), &[ErrorKind::AlreadyExists])?;
+            return bucket.rename(&spare, dir, &name.0).or_else(|error| {
+                bucket.remove(&spare)?;
+                Err(error)
+            });
         }
         bucket.rename(&slot, dir, &name.0)
     }

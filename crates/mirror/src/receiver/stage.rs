@@ -79,7 +79,7 @@ impl Staging {
 
     /// Where a file waits that has lost this name, until all of the pass is in place.
     pub fn limbo(&self, way: &[Name], name: &Name) -> (&Dir, Vec<u8>) {
-        let hash = xxhash_rust::xxh3::xxh3_128(&encode(&(way, name)));
+        let hash = hash_of(way, name);
         (&self.buckets[(hash as u64 % BUCKETS) as usize], format!("gone-{hash:032x}").into())
     }
 
@@ -125,6 +125,11 @@ impl Staging {
         self.writing.fetch_sub(wanted.bytes, Ordering::SeqCst);
         written
     }
+}
+
+/// Stands for a path in the name of something that waits in a bucket.
+pub fn hash_of(way: &[Name], name: &Name) -> u128 {
+    xxhash_rust::xxh3::xxh3_128(&encode(&(way, name)))
 }
 
 /// Gives what is in a bucket a name that no slot has, and that is never cleared.
