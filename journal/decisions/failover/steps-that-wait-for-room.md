@@ -29,3 +29,8 @@ Its logs hold a committed entry that no disk can save, and which must be applied
 
 **Wrong guess.** We built the second alone at first. It brought back one form of three, because the council's files on the same disk needed room too, and so did the shards' log.
 The shards do not open their files until they have a map, which may need the council, so giving the pages back comes before that.
+
+## A needless refusal
+
+The first version weighed only as many extents as one entry may remove, and beyond that took the whole file to go. A new tester (a model) then got `ENOSPC` for overwriting 64 KiB of a file of 120,000 pieces, on disks that were three quarters free.
+The leader now reads up to 8 MiB of extents, or 32,768 small ones, before it assumes that. `a_change_that_fits_is_made_though_the_whole_file_would_not` shows it.

@@ -86,7 +86,7 @@ impl Leader {
         if let Some(booking) = self.try_book(xattrs + most, file) {
             return Ok(Some(booking));
         }
-        let extents = splice.map_or(0, |it| records.cost_of_splice(it, self.cut_limit(file)));
+        let extents = splice.map_or(0, |it| records.cost_of_splice(it));
         if extents > self.spare_bytes() && !is_promised {
             return Err(Lack::ForGood);
         }

@@ -17,6 +17,8 @@ use super::{
 const COST_PER_VERSION: u64 = 256;
 /// Extents are read this many at a time, since each may carry inline bytes.
 const BATCH: usize = 32;
+/// Bounds the leader's time for one estimate, by what the extents that it reads would cost.
+const LOOK_MAX: u64 = 8 << 20;
 
 impl Inode {
     /// The room that its extents would take as old versions.
@@ -40,13 +42,11 @@ impl Records<'_> {
         if is_kept { self.size_of(key) } else { 0 }
     }
 
-    /// The same for the extents that these pieces replace. It looks at only `limit` of them, and then takes all to go.
-    pub fn cost_of_splice(self, splice: &Splice, limit: usize) -> u64 {
+    /// The same for the extents that these pieces replace. After [`LOOK_MAX`] it takes all to go.
+    pub fn cost_of_splice(self, splice: &Splice) -> u64 {
         let (ino, all) = (splice.ino, self.cost_of_clearing(splice.ino));
-        let cost_of = |extent: &Extent| match self.is_shared(extent_key(ino, extent.offset)) {
-            true => COST_PER_VERSION + extent.data.inline_size(),
-            false => 0,
-        };
+        let cost_of = |extent: &Extent| COST_PER_VERSION + extent.data.inline_size();
+        let is_kept = |extent: &&Extent| self.is_shared(extent_key(ino, extent.offset));
         let (mut cost, mut seen) = (0, 0);
         for piece in &splice.pieces {
             let (mut from, to) = match piece {
@@ -60,9 +60,10 @@ impl Records<'_> {
             while let batch = self.extents(ino, from, to, BATCH)
                 && let Some(last) = batch.last()
             {
-                cost += batch.iter().map(cost_of).sum::<u64>();
-                (from, seen) = (last.end(), seen + batch.len());
-                if seen > limit || cost >= all {
+                cost += batch.iter().filter(is_kept).map(cost_of).sum::<u64>();
+                seen += batch.iter().map(cost_of).sum::<u64>();
+                from = last.end();
+                if seen > LOOK_MAX || cost >= all {
                     return all;
                 }
             }

@@ -87,6 +87,19 @@ fn a_truncation_that_cannot_fit_is_refused_until_the_snapshot_has_gone() {
 }
 
 #[test]
+fn a_change_that_fits_is_made_though_the_whole_file_would_not() {
+    play_once(0, async |s| {
+        set_up(s).await;
+        let ino = scattered(s, "table", 120_000, 8).await;
+        s.take("nightly").await;
+        let handle = s.b.open(ino, true).await.unwrap();
+        assert_eq!(s.b.punch(ino, handle, 0, 64 << 10).await, Ok(()));
+        assert_eq!(s.b.close(handle).await, Ok(()));
+        assert_eq!(s.a.truncate(ino, 0).await, Err(Errno::NOSPC));
+    });
+}
+
+#[test]
 fn many_truncations_that_would_each_fit_do_not_fill_the_disks_together() {
     play_once(0, async |s| {
         set_up(s).await;
