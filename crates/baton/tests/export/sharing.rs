@@ -1,6 +1,11 @@
 //! What a gateway's mount must do as any other does, beside the farm.
 
-use std::{io::Write, process::Command};
+use std::{
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use super::*;
 
@@ -44,7 +49,41 @@ fn a_descriptor_shows_the_newest_access_control_list() {
     let len = || rustix::fs::fgetxattr(&file, "system.posix_acl_access", &mut [0; 256]).unwrap();
     let before = len();
     cluster.sh("setfacl -x u:6002 mnt/0/plate");
-    assert_eq!(len(), before - 8);
+    assert_eq!(len(), before - 8, "the list is old");
+}
+
+#[test]
+fn a_new_mode_holds_while_others_open_the_file() {
+    let cluster = cluster_exporting(&["/"]);
+    cluster.sh("install -o 6001 -g 6001 /dev/null mnt/0/plate");
+    let [there, here] = [FARM, GATEWAY].map(|node| cluster.mount(node).join("plate"));
+    let can_open = || {
+        // SAFETY: it changes only the calling thread's user, and touches no memory.
+        unsafe { libc::setfsuid(6002) };
+        let opened = File::open(&here);
+        // SAFETY: as above.
+        unsafe { libc::setfsuid(0) };
+        opened.is_ok()
+    };
+    let is_wrong = |mode: &u32| {
+        fs::set_permissions(&there, fs::Permissions::from_mode(*mode)).unwrap();
+        can_open() != (*mode == 0o644)
+    };
+    let is_over = AtomicBool::new(false);
+    let wrong = std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    can_open();
+                }
+            });
+        }
+        let wrong = scope.spawn(|| [0o640, 0o644].repeat(200).into_iter().filter(is_wrong).count());
+        let wrong = wrong.join();
+        is_over.store(true, Relaxed);
+        wrong.unwrap()
+    });
+    assert_eq!(wrong, 0, "opens went by the old mode");
 }
 
 #[test]

@@ -345,10 +345,8 @@ impl Server {
             Op::GetXattr { name, room } => {
                 Box::pin(self.scope.check_ino(ino)).await?;
                 let xattrs = Box::pin(client.xattrs(ino)).await?;
-                // Or the kernel would keep an access control list.
-                if attrs::ACLS.contains(&&name[..]) {
-                    self.device.drop_attr(request.node);
-                }
+                // The kernel keeps an access control list until it next fetches attributes. Dropping those here would
+                // have it discard the replies that other callers await, and judge them by an old mode.
                 self.answer(request, &convert::xattr(&xattrs, &name, room)?[..])
             }
             Op::ListXattr { room } => {
