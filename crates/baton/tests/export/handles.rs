@@ -2,6 +2,8 @@
 
 use std::{fs, os::fd::AsRawFd};
 
+use rustix::fs::{AtFlags, StatxFlags, statx};
+
 use super::*;
 
 #[test]
@@ -83,4 +85,41 @@ fn a_gateway_serves_the_directory_that_has_the_exported_path() {
         );
         cluster.dev("reload", &["5"]);
     }
+}
+
+#[test]
+fn an_open_file_outlasts_its_exported_directory() {
+    let cluster = cluster_exporting(&["/show"]);
+    cluster.sh("touch mnt/0/show/log; chown 6001 mnt/0/show");
+    let (farm, here) = (cluster.mount(FARM).join("show/log"), cluster.mount(GATEWAY).join("log"));
+    let (farm, here) = (open_to_write(&farm), open_to_write(&here));
+    let steps = ["mv show old", "mkdir show; ls ../5", "mv old/log .; rmdir old show"];
+    for (len, step) in (1..).zip(steps) {
+        cluster.sh(&format!("cd mnt/0; {step}"));
+        farm.write_all_at(b"x", len - 1).and_then(|()| farm.sync_all()).unwrap();
+        flock(&here, FlockOperation::LockExclusive).unwrap();
+        // The NFS server goes by the size that the lock has left in the kernel.
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        assert_eq!(statx(&here, "", how, StatxFlags::SIZE).unwrap().stx_size, len, "{step}");
+        assert_eq!(here.metadata().unwrap().len(), len);
+        flock(&here, FlockOperation::Unlock).unwrap();
+    }
+}
+
+#[test]
+fn an_open_file_can_be_moved_into_the_new_exported_directory() {
+    let cluster = cluster_exporting(&["/show"]);
+    let log = open_to_write(&cluster.mount(GATEWAY).join("log"));
+    cluster.sh("cd mnt/0; mv show old; mkdir show; mv old/log show; stat ../5/log");
+    log.write_all_at(b"new", 0).unwrap();
+    assert_eq!(cluster.sh("cat mnt/0/show/log"), "new");
+}
+
+#[test]
+fn handles_from_a_new_exported_directory_outlast_the_mount() {
+    let cluster = cluster_exporting(&["/show"]);
+    cluster.sh("cd mnt/0; mv show old; mkdir show; touch show/plate");
+    let plate = Handle::of(&cluster.mount(GATEWAY).join("plate"));
+    restart(&cluster, GATEWAY);
+    assert!(!plate.is_stale(&cluster.mount(GATEWAY)), "the handle has changed");
 }

@@ -136,6 +136,18 @@ impl Server {
         self.answer_with_attr(request, &attr)
     }
 
+    /// The keeper opens the mount point to reach a file by its handle. Files stay open when no directory is exported.
+    pub(super) fn is_keepers_anchor(&self, request: &Request) -> bool {
+        request.node == TOP && self.keeper.has_sent(request)
+    }
+
+    /// Answers for the exported directory while there is none, with one that only root may enter.
+    pub(super) fn stand_in(&self, request: &Request) -> Result {
+        let (ino, mode) = (request.ino.0, libc::S_IFDIR | 0o500);
+        let attr = abi::Attr { ino, mode, nlink: 1, ..Default::default() };
+        self.answer(request, &convert::attr_out(attr, Duration::ZERO))
+    }
+
     /// A client uses a cached name's handle without asking, and looks the name up again only after `ESTALE`.
     /// Whoever has the file open may go on. That includes its `CLOSE`, which begins with a `GETATTR`.
     pub(super) async fn refuse_removed(&self, request: &Request, attr: &Attr) -> Result {

@@ -5,6 +5,8 @@
 //! from that directory gives out. A directory's place is known, and is checked as well.
 //!
 //! The exported directory is whichever has the exported path now. A restore moves one aside, and puts another there.
+//! Generations depend on the one that was mounted even then: the kernel fails every descriptor of an inode whose
+//! generation changes, and the keeper could not name an inode that has an earlier one.
 
 use std::{cell::Cell, time::Duration};
 
@@ -27,6 +29,8 @@ pub struct Scope {
     client: Client,
     path: Vec<Name>,
     top: Cell<Ino>,
+    /// The exported directory when the mount was made.
+    first_top: Ino,
     key: hmac::Key,
 }
 
@@ -48,7 +52,8 @@ pub async fn walk<'a>(
 
 impl Scope {
     pub fn new(client: Client, path: Vec<Name>, top: Ino, secret: &[u8]) -> Self {
-        Self { client, path, top: top.into(), key: hmac::Key::new(hmac::HMAC_SHA256, secret) }
+        let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
+        Self { client, path, top: top.into(), first_top: top, key }
     }
 
     /// Gives the exported directory, or `ESTALE` while there is none.
@@ -72,11 +77,11 @@ impl Scope {
     pub fn entry(&self, attr: &Attr) -> abi::EntryOut {
         let entry =
             |id| convert::entry_out(id, convert::attr(attr), Duration::ZERO, Duration::ZERO);
-        let top = self.top.get();
-        if attr.ino == top {
+        if attr.ino == self.top.get() {
             return entry(TOP.0);
         }
-        abi::EntryOut { generation: generation(&self.key, top, attr.ino), ..entry(attr.ino.0) }
+        let generation = generation(&self.key, self.first_top, attr.ino);
+        abi::EntryOut { generation, ..entry(attr.ino.0) }
     }
 
     /// The inode that a handle names. The kernel compares the generations.

@@ -309,7 +309,10 @@ impl Server {
             }
             Op::Interrupt { unique } => self.interrupt(unique),
             Op::Lookup(name) => self.lookup(request, &name).await,
-            Op::GetAttr(args) => self.get_attr(request, &args).await,
+            Op::GetAttr(args) => match self.get_attr(request, &args).await {
+                Err(Errno::STALE) if self.is_keepers_anchor(request) => self.stand_in(request),
+                outcome => outcome,
+            },
             Op::SetAttr(args) => Box::pin(self.set_attr(request, &args)).await,
             Op::ReadLink => self.answer(request, &Box::pin(client.readlink(ino)).await?[..]),
             Op::Symlink { name, target } => {
@@ -343,6 +346,10 @@ impl Server {
             }
             Op::GetXattr { name, .. } if attrs::is_foreign(&name) => Err(Errno::NOTSUP),
             Op::GetXattr { name, room } => {
+                // The kernel then goes by root's capabilities, and keeps no list.
+                if self.is_keepers_anchor(request) {
+                    return Err(Errno::ACCES);
+                }
                 Box::pin(self.scope.check_ino(ino)).await?;
                 let xattrs = Box::pin(client.xattrs(ino)).await?;
                 // The kernel keeps an access control list until it next fetches attributes. Dropping those here would
