@@ -17,19 +17,29 @@ use crate::{caller, stack, threads};
 const MODULE: &str = "/sys/module/nfsd";
 const THREADS: &str = "/proc/fs/nfsd/threads";
 const CLIENTS: &str = "/proc/fs/nfsd/clients";
+const LOCKD_GRACE: &str = "/proc/fs/lockd/nlm_end_grace";
 /// Version 4 takes reclaims during either.
-const GRACE_PERIODS: [&str; 2] = ["/proc/fs/nfsd/v4_end_grace", "/proc/fs/lockd/nlm_end_grace"];
+const GRACE_PERIODS: [&str; 2] = ["/proc/fs/nfsd/v4_end_grace", LOCKD_GRACE];
 const LEASES: &str = "/proc/sys/fs/leases-enable";
 const EXPORT_CACHES: [&str; 2] = ["/proc/net/rpc/nfsd.fh/flush", "/proc/net/rpc/nfsd.export/flush"];
 const PF_KTHREAD: u32 = 0x20_0000;
 /// `$1` is [`THREADS`]. The server forgets its addresses and ports as it stops, and `rpc.nfsd` takes them from `/etc/nfs.conf`.
+///
+/// `$2` is [`LOCKD_GRACE`]. If `lockd` has restarted too, version 3 clients of other exports must be told to reclaim
+/// their locks. If the machine's own NFS mounts have kept it running, their servers would take that notice for a reboot.
 const RESTART: &str = r#"
     PATH=$PATH:/usr/sbin:/sbin
     threads=$(cat "$1") || exit
     [ "$threads" != 0 ] || exit 0
     command -v rpc.nfsd >/dev/null || { echo 'there is no rpc.nfsd' >&2; exit 1; }
     echo 0 >"$1" || exit
-    for try in 1 2 3 4 5 6 7 8 9 10; do rpc.nfsd "$threads" && exit; sleep 1; done
+    for try in 1 2 3 4 5 6 7 8 9 10; do
+        if rpc.nfsd "$threads"; then
+            if grep -qs N "$2"; then sm-notify -f || echo 'cannot tell version 3 clients to reclaim their locks' >&2; fi
+            exit 0
+        fi
+        sleep 1
+    done
     exit 1
 "#;
 
@@ -77,7 +87,7 @@ pub fn is_within_reach() -> bool {
 /// has been stopped must be started whatever becomes of the daemon.
 pub fn restart() -> io::Result<Child> {
     Command::new("/bin/sh")
-        .args(["-c", RESTART, "restart-nfsd", THREADS])
+        .args(["-c", RESTART, "restart-nfsd", THREADS, LOCKD_GRACE])
         .stdin(Stdio::null())
         .spawn()
 }
@@ -133,5 +143,29 @@ pub fn expire_absent_lock_holders() {
         if has("info", "\nstatus: courtesy\n") && has("states", ": { type: lock, ") {
             let _it_may_have_gone = fs::write(client.join("ctl"), "expire\n");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs the script on stand-ins for the server's files and programs, and gives the calls of those.
+    fn calls_of_a_restart(has_grace_ended: &str) -> String {
+        let script = format!(
+            r#"dir=$(mktemp -d); trap 'rm -r "$dir"' EXIT; cd "$dir" || exit
+               for it in rpc.nfsd sm-notify; do echo "echo $it \$*" >$it; chmod +x $it; done
+               echo 8 >threads; echo {has_grace_ended} >grace
+               PATH=$dir:$PATH sh -c "$0" restart-nfsd threads grace"#
+        );
+        let output = Command::new("/bin/sh").args(["-c", &script, RESTART]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[test]
+    fn version_3_clients_are_told_only_if_lockd_has_restarted() {
+        assert_eq!(calls_of_a_restart("N"), "rpc.nfsd 8\nsm-notify -f\n");
+        assert_eq!(calls_of_a_restart("Y"), "rpc.nfsd 8\n");
     }
 }

@@ -32,3 +32,17 @@ Now a lock is taken only from a thread that is known to be past both. Once the e
 - The first lock after a reload or a restart is sent back once, for about 0.1 s.
 - A node in a pid namespace of its own cannot see the server's threads, and gives `ENOLCK`. One that cannot restart the server serves it no more, and logs why.
 - An admin who stops the server at the very moment of a restart may find it started again.
+
+## porch-4: the restart dropped other exports' version 3 locks
+
+Found by a tester (a model), before any release had it.
+
+**How it showed.** A gateway also exported a local disk. After a crash of the daemon, a rival got a version 3 client's lock there, and that client's write and `fsync` succeeded.
+
+**Cause.** `lockd` stops with the server, and forgets its locks. A version 3 client reclaims only when it is told, which `sm-notify` does only at a boot.
+
+**Fix.** The restart runs `sm-notify -f` if `lockd` is then in a grace period. If the machine's own NFS mounts have kept `lockd` running, no lock is lost, and the notice would have their servers drop this machine's locks.
+
+**Test.** `baton-fuse-sys`: `nfsd::tests::version_3_clients_are_told_only_if_lockd_has_restarted`, on stand-ins for the programs. The service tests cannot show it, since their client is on the server's machine and keeps `lockd` running.
+
+**Cost.** As after any restart of a server, programs on the machine itself are not held back by the grace period, and can take such a lock before it is reclaimed.
