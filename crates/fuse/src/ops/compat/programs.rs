@@ -19,10 +19,13 @@ pub fn use_of(flags: OpenFlags) -> Option<Use> {
     if flags.runs() { Some(Use::Run) } else { flags.writes().then_some(Use::Write) }
 }
 
-/// Fails if another node has the other use. A file that nobody may run costs nothing.
+/// Fails if another node has the other use. Writing a file that nobody may run costs nothing.
 pub async fn check_other_nodes(client: &Client, attr: &Attr, what: Option<Use>) -> Result {
     match what {
-        Some(what) if attr.mode & 0o111 != 0 => Box::pin(client.check_use(attr.ino, what)).await,
+        // The leader must hear of each runner, even if the mode has changed since the kernel checked it.
+        Some(what) if what == Use::Run || attr.mode & 0o111 != 0 => {
+            Box::pin(client.check_use(attr.ino, what)).await
+        }
         _ => Ok(()),
     }
 }
