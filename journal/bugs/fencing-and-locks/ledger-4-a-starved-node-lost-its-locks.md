@@ -17,5 +17,7 @@
 
 **Cost.** A node that is both starved and cut off gives `EIO` after up to ten minutes. A move that nobody pushed to a starved node is followed later.
 
+**What is left.** In an audit by a tester (a model), a starved node's rename took effect and gave `EIO`. By reading, `fuse-coherence/src/attributes/links.rs` does not scale its limit. Healthy nodes also waited 62 s for a log whose starved appender was reloading.
+
 **Tests.** The simulator's `slow_nodes::a_starved_mount_whose_answers_come_late_gives_no_error`; `a_role_that_never_yields_is_still_heard_from` and `keeper::tests` in `baton-os`.
 The surveys' rest has no test, and none starves a real daemon so far, since the outcome would depend on the machine.

@@ -46,3 +46,5 @@ Found by a tester (a model), before any release had it.
 **Test.** `baton-fuse-sys`: `nfsd::tests::version_3_clients_are_told_only_if_lockd_has_restarted`, on stand-ins for the programs. The service tests cannot show it, since their client is on the server's machine and keeps `lockd` running.
 
 **Cost.** As after any restart of a server, programs on the machine itself are not held back by the grace period, and can take such a lock before it is reclaimed.
+
+**What is left.** An idle version 4 client hears of the restart only at its next renewal, up to 60 s later. The manual's grace period of 15 s is over by then, so its lock gives `EIO`. A `lease-time` no longer than `grace-time` should mend that, and has not been tried.

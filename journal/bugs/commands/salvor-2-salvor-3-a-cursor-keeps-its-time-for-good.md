@@ -1,0 +1,11 @@
+# salvor-2, salvor-3: a cursor keeps the time of `--since` for good (open)
+
+**Found by** a tester (a model), in the fix of operator-8.
+
+**Seen.** A job ran `audit --since 1h --cursor-file` again and again. If its clock had been ahead at the first run, or a storage node's was later behind that time, it missed new events with no gap (salvor-2). After going back to 0.4.0, it could not read its cursor (salvor-3).
+
+**Cause,** by reading. The time stays in the cursor, and filters every later run (`feed/src/cursor.rs`).
+
+**Fix to try.** Drop the time once every shard's position has moved.
+
+**Test.** None yet.

@@ -1,0 +1,11 @@
+# salvor-4: quotas do not bind for a time after a recovery's repair (open)
+
+**Found by** a tester (a model), in the fix of operator-6.
+
+**Seen.** `fsck --repair` returned, and one program then put 1.56 MiB under a full quota of 1 MiB, in a tree of 12,000 directories. That happens even if the survivors lacked nothing.
+
+**Cause.** The repair has every quota counted afresh, and returns before that is done.
+
+**Fix to try.** Wait for the count, as `baton quota set` does.
+
+**Test.** None yet.
