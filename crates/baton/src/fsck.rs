@@ -2,7 +2,7 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use baton_fsck::{Options, Problem, Progress, Removals, Report};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 
@@ -139,10 +139,16 @@ async fn check(admin: &Admin, args: &Args, repaired: &mut Vec<Problem>) -> Resul
             repaired.push(problem);
         };
         baton_fsck::repair(&admin.rpc, &admin.council, &show, &mut list).await?;
+        let map = admin.map().await?;
         ensure!(
-            !admin.map().await?.awaits_repair(),
+            !map.awaits_repair(),
             "the repair has not finished, since the tree keeps changing; stop the jobs, and run it again"
         );
+        // The end of a recovery has every quota counted afresh, and none binds meanwhile.
+        if !map.quotas.is_empty() {
+            let counted = admin.accountant().settle(|_| ()).await;
+            counted.context("the tree has been repaired, but its quotas are yet to be counted")?;
+        }
     }
     let deadline = host.now() + args.wait;
     loop {
