@@ -25,7 +25,9 @@ A mount that is out of touch lets its kernel cache no new one. The council logs 
 
 **Wrong guess.** We thought that the supervisor needed a new duty, and the daemon a task that drops the answers in an outage. The supervisor already does it for both.
 
-**Cost.** Beside a mount that has just gone silent, the first list waits about 10 s.
+A new tester (a model) found one more way: beside a live node with 0.2% of a core, the call gave up after 75 s with `EIO`, and `mv` went on. It now waits for as long as its leader answers (`acls::it_outwaits_a_live_mount_however_slow`).
+
+**Cost.** Beside a mount that has just gone silent, the first list waits about 10 s. Beside a starved one it waits with no limit, and `baton status` names the node.
 
 **Tests.** In the `coherence` suite, `acls::mv_brings_the_first_list_in_while_a_node_is_dead`, `a_node_that_is_cut_off_does_not_deny_the_first_list` and `nor_does_one_whose_daemon_is_stopped`.
 In the simulator, `acls::it_waits_for_a_silent_mounts_session_to_end_and_is_then_set`. They replace the tests that pinned `EAGAIN`.

@@ -6,7 +6,7 @@ use baton_host::{Gate, race};
 use baton_wire::{
     Errno,
     acl::{self, Acls, ReportAcls, Stage, WantAcls},
-    shard::{Change, Refusal},
+    shard::Refusal,
 };
 
 use super::Leader;
@@ -33,10 +33,6 @@ impl Default for AclWork {
     fn default() -> Self {
         Self { setters: Rc::default(), logging: Gate::new(1) }
     }
-}
-
-pub fn sets_acl(change: &Change) -> bool {
-    matches!(change, Change::SetXattr { name, value: Some(value), .. } if acl::is_extended(name, value))
 }
 
 impl Leader {

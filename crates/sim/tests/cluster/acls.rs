@@ -94,6 +94,19 @@ fn it_waits_for_a_silent_mounts_session_to_end_and_is_then_set() {
 }
 
 #[test]
+fn it_outwaits_a_live_mount_however_slow() {
+    play_once(0, async |stage| {
+        stage
+            .intercept(Verdict::Drop, |it| it.method() == DroppedAcls::METHOD && it.from.node == A);
+        let meanwhile = async {
+            stage.world.sleep(5 * MINUTE).await;
+            stage.release();
+        };
+        assert_eq!(join(give_list(&stage.b, ROOT), meanwhile).await.0, Ok(()));
+    });
+}
+
+#[test]
 fn a_mount_that_is_out_of_touch_lets_its_kernel_cache_nothing_more() {
     play(async |stage| {
         let file = stage.quiet_file("f", text("")).await;
