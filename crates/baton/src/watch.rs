@@ -132,10 +132,7 @@ fn run(
         saved.is_none() || !matches!(args.since, Some(Since::Cursor(_))),
         "the cursor file has a cursor already; remove it, or leave out --since"
     );
-    if saved.is_some() {
-        (start, not_before) = (saved, None);
-    }
-    let not_before = not_before.or(start.as_ref().and_then(|it| it.not_before));
+    let (start, not_before) = if saved.is_some() { (saved, None) } else { (start, not_before) };
     // One that is resumed can wait for its node and miss nothing, as when both start at boot.
     let is_resumed = start.as_ref().is_some_and(|it| *it != Cursor::default());
     let moves_on = is_resumed && (follows || args.cursor_file.is_some());
@@ -155,7 +152,6 @@ fn run(
         follows,
         prints_marks: args.json && follows,
         is_from_oldest: start == Some(Cursor::default()),
-        not_before,
         cursor: None,
         marked_at: Instant::now(),
         has_told: false,
@@ -220,7 +216,6 @@ struct Printer {
     prints_marks: bool,
     /// Then what has been dropped is no news, so it is summed up and not told for each shard.
     is_from_oldest: bool,
-    not_before: Option<Timestamp>,
     cursor: Option<Cursor>,
     marked_at: Instant,
     has_told: bool,
@@ -234,7 +229,6 @@ impl Printer {
         let steps = match part {
             Part::Start(start) => {
                 *cursor = start;
-                cursor.not_before = self.not_before;
                 Vec::new()
             }
             Part::Steps(steps) => steps,

@@ -66,3 +66,24 @@ fn a_clock_that_jumps_to_and_fro_drops_no_daily_snapshot() {
 fn nor_does_one_that_keeps_jumping_ahead() {
     play(async |s| assert_eq!(left_after(s, 0, (0..50).map(|it| DAY + it * 4000)).await, [true]));
 }
+
+#[test]
+fn one_wrong_date_does_not_stop_the_schedule_under_leaders_that_last_less_than_its_period() {
+    play_once(0, async |s| {
+        s.ask(SetSchedule(Schedule { every: 10 * MINUTE, ..Schedule::default() })).await.unwrap();
+        s.world.sleep(11 * MINUTE).await;
+        for seconds in [400 * DAY, -400 * DAY] {
+            jump(s, seconds);
+            s.world.sleep(3 * SECOND).await;
+        }
+        let before = s.map().await.snapshots.len();
+        for _ in 0..7 {
+            let leader = s.status().await.council_leader;
+            s.world.kill(leader);
+            s.world.sleep(5 * SECOND).await;
+            s.restart(leader);
+            s.world.sleep(4 * MINUTE).await;
+        }
+        assert!(s.map().await.snapshots.len() >= before + 2);
+    });
+}
