@@ -1,4 +1,4 @@
-# operator-8: a resumed watch replayed old events
+# operator-8: a resumed watch replays old events (open)
 
 **Found by** a tester of the operator's tools (a model), on 0.4.0 with real processes.
 
@@ -8,14 +8,12 @@ A consumer of `watch --since 3s` resumed from the cursor of its first line, and 
 
 The time was only a filter. Each shard's position began at 0, and moved with that shard's first step.
 
-## Fix
+## A fix that was undone
 
-The cursor's text keeps the time, so a resumed reading gives what the first would have gone on to give. What a command and its node send each other is unchanged.
+"Keep the time of --since in the cursor" did that. But the time then filtered every later run, so [a wrong clock hid new events](../../../journal/bugs/commands/salvor-2-salvor-3-a-cursor-keeps-its-time-for-good.md), and 0.4.0 refused such a cursor.
 
-Turning the time into positions before the first line lost, because one silent shard would hold up the start.
+Left to try: drop the time for each shard once its position has moved. Turning the time into positions before the first line would let one silent shard hold up the start.
 
-## Cost and tests
+## Test
 
-0.4.0 refuses a cursor that has a time. The filter lasts for as long as the cursor is used, so it also hides the events of a node whose clock is set back to before that time.
-
-`feed::a_cursor_of_a_run_that_began_at_a_time_gives_nothing_from_before_that_time` in the suite `guards`, and a unit test in `feed/src/cursor.rs`.
+`feed::a_cursor_of_a_run_that_began_at_a_time_gives_nothing_from_before_that_time`, in the suite `guards`, is expected to fail.

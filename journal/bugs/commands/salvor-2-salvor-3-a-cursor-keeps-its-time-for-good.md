@@ -1,4 +1,4 @@
-# salvor-2, salvor-3: a cursor keeps the time of `--since` for good (open)
+# salvor-2, salvor-3: a cursor keeps the time of `--since` for good
 
 **Found by** a tester (a model), in the fix of operator-8.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The time stays in the cursor, and filters every later run (`feed/src/cursor.rs`).
 
-**Fix to try.** Drop the time once every shard's position has moved.
+**Fix.** The fix of [operator-8](../../../journal/bugs/commands/operator-8-a-resumed-watch-replayed-old-events.md) was undone, since missing events in silence is worse than repeating some.
 
-**Test.** None yet.
+**Test.** None: the code has gone.

@@ -16,7 +16,7 @@ A recount of each directory by the repair would have needed a new message, and a
 
 ## Cost and test
 
-A quota can be exceeded until its recount is done. At first `fsck --repair` returned before that, and a new tester (a model) then saved 1.56 MiB under a quota of 1 MiB. The command now waits, as `quota set` does; only that tester's script shows it.
+A quota can be exceeded until its recount is done. The repair [waits for that](salvor-4-a-repair-lifts-the-quotas.md).
  Below level 10, the operator must still remove each quota and set it again.
 
 `recoveries::quotas::a_repair_counts_a_directory_under_the_quotas_that_it_was_last_moved_to`, in the simulator, has moves into, between and out of nested quotas.

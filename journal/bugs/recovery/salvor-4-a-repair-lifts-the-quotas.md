@@ -1,4 +1,4 @@
-# salvor-4: quotas do not bind for a time after a recovery's repair (open)
+# salvor-4: quotas do not bind for a time after a recovery's repair
 
 **Found by** a tester (a model), in the fix of operator-6.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The repair has every quota counted afresh, and returns before that is done.
 
-**Fix to try.** Wait for the count, as `baton quota set` does.
+**Fix.** It waits for the count, as `baton quota set` does.
 
-**Test.** None yet.
+**Test.** None in the repository, since the count of a small tree ends too soon to show it. The tester's script passes.

@@ -25,7 +25,7 @@ A mount that is out of touch lets its kernel cache no new one. The council logs 
 
 **Wrong guess.** We thought that the supervisor needed a new duty, and the daemon a task that drops the answers in an outage. The supervisor already does it for both.
 
-A new tester (a model) found one more way: beside a live node with 0.2% of a core, the call gave up after 75 s with `EIO`, and `mv` went on. It now waits for as long as its leader answers (`acls::it_outwaits_a_live_mount_however_slow`).
+A new tester (a model) found [one more way](sequel-3-the-first-list-beside-a-starved-node.md), which is mended too.
 
 **Cost.** Beside a mount that has just gone silent, the first list waits about 10 s. Beside a starved one it waits with no limit, and `baton status` names the node.
 

@@ -1,4 +1,4 @@
-# sequel-3: beside a starved node, `mv` still drops the tree's first access control list (open)
+# sequel-3: beside a starved node, `mv` still drops the tree's first access control list
 
 **Found by** a tester (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The council waits with no limit for a mount that keeps its session (`council/src/leader/acls.rs`), and the caller gives up after 75 s (`client/src/request.rs`).
 
-**Fix to try.** Report that wait as advancing while the mount is set aside, or revoke its cache lease.
+**Fix.** A call that sets a list waits for as long as its leader answers. `baton status` names the node that it waits for.
 
-**Test.** None yet.
+**Test.** `acls::it_outwaits_a_live_mount_however_slow`, in the simulator.

@@ -230,7 +230,8 @@ def audit(since):
 first, *rest = audit(f'{int(time.time()) + 1 - $began}s')
 paths = lambda events: sorted(it['path'] for it in events)
 resumed = audit(first['cursor'])
-assert len(rest) > 0 and paths(resumed) == paths(rest), resumed
+assert len(rest) > 0
+assert paths(resumed) == paths(rest), f'{len(resumed) - len(rest)} older events'
 assert paths(audit(resumed[0]['cursor'])) == paths(resumed[1:])""#;
     run(&Cluster::up_with(&["--mounts", "1"]), &format!("{TREE}{script}"));
 }
