@@ -20,6 +20,8 @@ const CLIENTS: &str = "/proc/fs/nfsd/clients";
 const LOCKD_GRACE: &str = "/proc/fs/lockd/nlm_end_grace";
 /// Version 4 takes reclaims during either.
 const GRACE_PERIODS: [&str; 2] = ["/proc/fs/nfsd/v4_end_grace", LOCKD_GRACE];
+/// `statd` has a file for each version 3 peer in `sm`, or in `statd/sm` on Enterprise Linux.
+const STATE: &str = "/var/lib/nfs";
 const LEASES: &str = "/proc/sys/fs/leases-enable";
 const EXPORT_CACHES: [&str; 2] = ["/proc/net/rpc/nfsd.fh/flush", "/proc/net/rpc/nfsd.export/flush"];
 const PF_KTHREAD: u32 = 0x20_0000;
@@ -27,15 +29,20 @@ const PF_KTHREAD: u32 = 0x20_0000;
 ///
 /// `$2` is [`LOCKD_GRACE`]. If `lockd` has restarted too, version 3 clients of other exports must be told to reclaim
 /// their locks. If the machine's own NFS mounts have kept it running, their servers would take that notice for a reboot.
+/// `$3` is [`STATE`]. Newer kernels have those clients' files removed as they stop, so a copy is put back.
 const RESTART: &str = r#"
     PATH=$PATH:/usr/sbin:/sbin
     threads=$(cat "$1") || exit
     [ "$threads" != 0 ] || exit 0
     command -v rpc.nfsd >/dev/null || { echo 'there is no rpc.nfsd' >&2; exit 1; }
+    peers=$3/sm; [ -d "$peers" ] || peers=$3/statd/sm
+    copy=$(mktemp -d) && trap 'rm -r "$copy"' EXIT && [ -d "$peers" ] && cp -a "$peers" "$copy"
     echo 0 >"$1" || exit
     for try in 1 2 3 4 5 6 7 8 9 10; do
         if rpc.nfsd "$threads"; then
-            if grep -qs N "$2"; then sm-notify -f || echo 'cannot tell version 3 clients to reclaim their locks' >&2; fi
+            grep -qs N "$2" || exit 0
+            [ ! -d "$copy/sm" ] || cp -a "$copy/sm/." "$peers"
+            sm-notify -f || echo 'cannot tell version 3 clients to reclaim their locks' >&2
             exit 0
         fi
         sleep 1
@@ -87,7 +94,7 @@ pub fn is_within_reach() -> bool {
 /// has been stopped must be started whatever becomes of the daemon.
 pub fn restart() -> io::Result<Child> {
     Command::new("/bin/sh")
-        .args(["-c", RESTART, "restart-nfsd", THREADS, LOCKD_GRACE])
+        .args(["-c", RESTART, "restart-nfsd", THREADS, LOCKD_GRACE, STATE])
         .stdin(Stdio::null())
         .spawn()
 }
@@ -154,9 +161,11 @@ mod tests {
     fn calls_of_a_restart(has_grace_ended: &str) -> String {
         let script = format!(
             r#"dir=$(mktemp -d); trap 'rm -r "$dir"' EXIT; cd "$dir" || exit
-               for it in rpc.nfsd sm-notify; do echo "echo $it \$*" >$it; chmod +x $it; done
+               echo 'rm sm/client; echo rpc.nfsd $*' >rpc.nfsd
+               echo 'echo sm-notify $* to $(ls sm)' >sm-notify
+               chmod +x rpc.nfsd sm-notify; mkdir sm; touch sm/client
                echo 8 >threads; echo {has_grace_ended} >grace
-               PATH=$dir:$PATH sh -c "$0" restart-nfsd threads grace"#
+               PATH=$dir:$PATH sh -c "$0" restart-nfsd threads grace ."#
         );
         let output = Command::new("/bin/sh").args(["-c", &script, RESTART]).output().unwrap();
         assert!(output.status.success(), "{output:?}");
@@ -165,7 +174,7 @@ mod tests {
 
     #[test]
     fn version_3_clients_are_told_only_if_lockd_has_restarted() {
-        assert_eq!(calls_of_a_restart("N"), "rpc.nfsd 8\nsm-notify -f\n");
+        assert_eq!(calls_of_a_restart("N"), "rpc.nfsd 8\nsm-notify -f to client\n");
         assert_eq!(calls_of_a_restart("Y"), "rpc.nfsd 8\n");
     }
 }

@@ -42,9 +42,11 @@ Found by a tester (a model), before any release had it.
 **Cause.** `lockd` stops with the server, and forgets its locks. A version 3 client reclaims only when it is told, which `sm-notify` does only at a boot.
 
 **Fix.** The restart runs `sm-notify -f` if `lockd` is then in a grace period. If the machine's own NFS mounts have kept `lockd` running, no lock is lost, and the notice would have their servers drop this machine's locks.
+That alone passed on Linux 6.1 and failed on 6.12, where the stop has `statd` remove its record of the client. So the records are copied before the stop, and put back.
 
 **Test.** `baton-fuse-sys`: `nfsd::tests::version_3_clients_are_told_only_if_lockd_has_restarted`, on stand-ins for the programs. The service tests cannot show it, since their client is on the server's machine and keeps `lockd` running.
 
 **Cost.** As after any restart of a server, programs on the machine itself are not held back by the grace period, and can take such a lock before it is reclaimed.
 
-**What is left.** An idle version 4 client hears of the restart only at its next renewal, up to 60 s later. The manual's grace period of 15 s is over by then, so its lock gives `EIO`. A `lease-time` no longer than `grace-time` should mend that, and has not been tried.
+**What is left.** An idle version 4 client learns of the restart at its next renewal, up to 60 s later, when the manual's grace period of 15 s is over. Its lock on another export is lost, and it gets `EIO`.
+A `lease-time` of 15 s should end that, but would cost every client its locks after that much silence, and has not been tried. A client that takes its first version 3 lock between the copy and the stop is not told on Linux 6.12.

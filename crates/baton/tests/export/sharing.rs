@@ -46,19 +46,17 @@ fn a_program_that_runs_on_the_farm_cannot_be_overwritten() {
 fn a_program_that_lost_its_x_bits_as_it_started_cannot_be_overwritten() {
     Cluster::up_with(&["--mounts", "2"]).sh(r#"cp /bin/sleep mnt/0/sleep; : >>mnt/0/sleep
 /usr/bin/python3 - <<'END'
-import errno, fcntl, os, signal, subprocess
-from concurrent.futures import ThreadPoolExecutor
+import errno, fcntl, os, signal, subprocess, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
 leased = os.open("mnt/1/sleep", os.O_RDONLY)
 fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-def let_start():
+job = subprocess.Popen(["sh", "-c", "exec mnt/1/sleep 600"])
+try:
     signal.sigwait([signal.SIGIO])
     os.chmod("mnt/0/sleep", 0o644)
     fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-letting = ThreadPoolExecutor().submit(let_start)
-job = subprocess.Popen(["mnt/1/sleep", "600"])
-try:
-    letting.result()
+    while not os.readlink(f"/proc/{job.pid}/exe").endswith("/sleep"):
+        time.sleep(0.01)
     os.chmod("mnt/0/sleep", 0o755)
     os.open("mnt/0/sleep", os.O_WRONLY)
     raise SystemExit("a running program was opened for writing")
