@@ -112,8 +112,6 @@ pub struct Inode {
     pub lookups: u64,
     pub own_lookups: u64,
     pub aliases: Aliases,
-    /// Removals of a name for whose sake the kernel is being told too high a link count.
-    pub overcounts: u32,
     /// When a reply last carried its attributes.
     pub told_at: Time,
     pub demand: Demand,
@@ -217,7 +215,6 @@ impl Inode {
             lookups: 0,
             own_lookups: 0,
             aliases: Aliases::default(),
-            overcounts: 0,
             told_at: Time::default(),
             demand: Demand::default(),
             popularity: Popularity::default(),
@@ -308,7 +305,7 @@ impl Inode {
     pub fn is_still(&self) -> bool {
         let has_writers = self.handles > self.readers || self.storers > 0;
         let is_being_mended = self.settling || self.purging > 0 || self.knocks > 0;
-        !has_writers && !is_being_mended && self.overcounts == 0 && !self.has_new_permissions
+        !has_writers && !is_being_mended && !self.has_new_permissions
     }
 
     pub fn has_pages(&self) -> bool {

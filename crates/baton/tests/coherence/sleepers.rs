@@ -345,6 +345,37 @@ fn an_unlink_of_a_file_that_keeps_a_name_waits_for_the_helper_that_raises_its_co
     linkat(&file, "", CWD, here.join("third"), AtFlags::EMPTY_PATH).unwrap();
 }
 
+/// The renamer last found that file under the target's name, so its count is raised too.
+#[test]
+fn a_rename_succeeds_while_the_kernel_finds_again_a_file_that_has_left_the_targets_name() {
+    let cluster = Cluster::up();
+    restart_with_mock_proc(&cluster, 0);
+    let [here, there] = directory(&cluster, 0);
+    for dir in ["from", "to"] {
+        fs::create_dir(there.join(dir)).unwrap();
+    }
+    fs::write(here.join("from/source"), "new").unwrap();
+    fs::write(there.join("from/target"), "old").unwrap();
+    fs::metadata(here.join("from/target")).unwrap();
+    fs::rename(there.join("from/target"), there.join("to/moved")).unwrap();
+    // For the kernel to forget it.
+    thread::sleep(Duration::from_secs(1));
+    let slow = cluster.dir().join("slow-door");
+    fs::write(&slow, "").unwrap();
+    let _moved = thread::scope(|scope| {
+        let finder = scope.spawn(|| {
+            thread::sleep(Duration::from_secs(1));
+            let moved = rustix::fs::open(here.join("to/moved"), OFlags::PATH, Mode::empty());
+            fs::remove_file(&slow).unwrap();
+            moved.unwrap()
+        });
+        fs::rename(here.join("from/source"), here.join("from/target")).unwrap();
+        finder.join().unwrap()
+    });
+    assert_eq!(fs::read(there.join("from/target")).unwrap(), b"new");
+    assert_eq!(fs::metadata(here.join("to/moved")).unwrap().nlink(), 1);
+}
+
 #[test]
 fn a_file_can_be_linked_after_an_unlink_that_has_given_up_on_that_helper() {
     link_after_giving_up("vfs_unlink", |first, _| fs::remove_file(first), [None, Some("other")]);

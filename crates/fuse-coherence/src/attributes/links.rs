@@ -53,10 +53,8 @@ impl Caches {
     /// keeps it so until [`Self::end_overcounts`]. If false, the kernel must not be made to subtract.
     #[must_use]
     pub async fn overcount(self: &Rc<Self>, ino: Ino, links: Option<u32>) -> bool {
-        self.with_inode(ino, |inode| {
-            links.inspect(|links| inode.set_links(*links));
-            inode.overcounts += 1;
-        });
+        self.with_inode(ino, |inode| links.inspect(|links| inode.set_links(*links)));
+        self.overcounts.borrow_mut().push(ino);
         // A knock that lands makes void every reply that was on its way.
         let raise = async { while self.knock(ino).await.is_some_and(|seen| seen.links < 2) {} };
         // The knock may wait for a read that waits for the caller's locks.
@@ -86,14 +84,17 @@ impl Caches {
             };
             race(caches.pass_lock(dir), moved_on).await;
             for ino in files {
-                caches.with_inode(ino, |it| it.overcounts = it.overcounts.saturating_sub(1));
+                let mut overcounts = caches.overcounts.borrow_mut();
+                if let Some(at) = overcounts.iter().position(|it| *it == ino) {
+                    overcounts.swap_remove(at);
+                }
             }
             caches.progress.notify();
         });
     }
 
     pub fn is_overcounted(&self, ino: Ino) -> bool {
-        self.with_inode(ino, |inode| inode.overcounts > 0) == Some(true)
+        self.overcounts.borrow().contains(&ino)
     }
 
     /// What to put into a reply to a lookup.
