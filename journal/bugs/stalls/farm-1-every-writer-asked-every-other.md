@@ -24,3 +24,5 @@ A caller that joined its mount's earlier round could also take a "no" from befor
 **Left.** The holder of a write token still asks every mount that may write whether it may buffer (CROWD-4).
 
 **Tests.** `programs::a_crowd_that_appends_to_an_executable_file_is_asked_once` and `a_crowd_that_is_refused_shares_its_questions`, in the simulator. Sixty mounts were asked 10,666 and 1,800 questions before the fix. The others in that module check the verdicts.
+
+**Through real mounts.** With the fix, the finders' cases pass on one machine. Fifty mounts made 172 appends a second to a file of mode 755, and none of 2,242 failed. In SURGE-2's, none of 6,000 opens failed, and the longest took 0.3 s. We have not run it again on 400 nodes.
