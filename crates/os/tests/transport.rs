@@ -429,9 +429,9 @@ fn a_slow_stores_backlog_is_seen_to_move() {
 #[test]
 fn a_role_that_never_yields_is_still_heard_from() {
     let authority = Authority::generate().unwrap();
-    let council = machine(&authority, SERVER.0, Rights::Storage);
-    let ((address, _port), (heard, signs)) = (listen(&council), channel());
-    let _role = council.spawn(Role::Council, async move |host| {
+    let server = machine(&authority, SERVER.0, Rights::Storage);
+    let ((address, _port), (heard, signs)) = (listen(&server), channel());
+    let role = server.spawn(Role::Store, async move |host| {
         host.on_net_event(Box::new(move |event| {
             if let NetEvent::Packet { packet, .. } = event {
                 let _test_may_be_over = heard.send(packet.head);
@@ -439,10 +439,12 @@ fn a_role_that_never_yields_is_still_heard_from() {
         }));
         pending::<()>().await
     });
+    let _role = role.unwrap();
     let result = machine(&authority, 1, Rights::Storage).run(Role::Mount, async |host| {
         host.introduce(SERVER, &address.to_string());
-        let (to, began) = (Address { node: SERVER, role: Role::Council }, host.now());
+        let (to, began) = (Address { node: SERVER, role: Role::Store }, host.now());
         while signs.try_recv().is_err() {
+            assert!(host.now() - began < PATIENT);
             host.send(to, Packet::default());
             host.sleep(Duration::from_millis(10)).await;
         }
