@@ -3,6 +3,7 @@
 //! Each has its own session, certificate and connections, so a leader cannot tell them from mounts.
 
 mod cpu;
+mod kernel;
 mod mount;
 
 use std::{
@@ -43,6 +44,8 @@ enum Load {
     Append,
     /// Append to it and close a duplicate, keeping it open
     Hold,
+    /// The writes of `baton bench render --fsync`: a frame, its rename, a record in the shared file, an unlink
+    Render,
 }
 
 #[derive(clap::Args)]
@@ -95,7 +98,7 @@ impl Args {
     }
 
     fn appends(&self) -> bool {
-        matches!(self.load, Load::Append | Load::Hold)
+        matches!(self.load, Load::Append | Load::Hold | Load::Render)
     }
 }
 

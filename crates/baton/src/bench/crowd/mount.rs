@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_client::{Access, Client, Config, Handle, NoKernel};
+use baton_client::{Access, Client, Config, Handle};
 use baton_os::{Authority, Identity, Machine, Rights};
 use baton_wire::{
     Ino, NodeId, Role,
@@ -25,13 +25,16 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Args, Load};
+use super::{Args, Load, kernel::Walker};
 use crate::dev::Cluster;
 
 /// Above the numbers that `baton dev` gives out.
 const FIRST_NODE: u32 = 5000;
 const WRITING: Access = Access { read: false, write: true, sync: false };
 const LOG: &str = "manifest";
+const FRAMES: &str = "frames";
+/// How many frames each mount keeps under `render`.
+const FRAMES_KEPT: u64 = 2;
 const LIST_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -108,6 +111,7 @@ impl Crowd {
 pub struct Mount {
     crowd: Arc<Crowd>,
     client: Client,
+    kernel: Rc<Walker>,
     index: usize,
 }
 
@@ -137,8 +141,9 @@ impl Mount {
         (config.chunks.disk_bytes, config.chunks.prefetch_bytes_per_second) = (0, 0);
         let host = machine.host_here(Role::Mount)?;
         host.spawn(async { drop(listener.serve().await) });
-        let client = Client::start(host.clone(), config, Rc::new(NoKernel));
-        let mount = Self { crowd, client, index };
+        let kernel = Rc::new(Walker::default());
+        let client = Client::start(host.clone(), config, kernel.clone());
+        let mount = Self { crowd, client, kernel, index };
         host.spawn(async move { mount.crowd.report(mount.live().await) });
         Ok(())
     }
@@ -179,6 +184,9 @@ impl Mount {
         let own = name(&format!("crowd.{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros()));
         let dir = self.client.make(Ino::ROOT, &own, new(Kind::Dir)).await?.ino;
         self.client.make(dir, &name(LOG), new(Kind::File)).await?;
+        if self.crowd.args.load == Load::Render {
+            self.client.make(dir, &name(FRAMES), new(Kind::Dir)).await?;
+        }
         Ok(dir)
     }
 
@@ -186,17 +194,28 @@ impl Mount {
         Ok(self.client.lookup(dir, &name(LOG)).await?.context("the manifest is missing")?.ino)
     }
 
+    /// The directory that tasks make their files in.
+    async fn frames(&self, dir: Ino) -> Result<Ino> {
+        if self.crowd.args.load != Load::Render {
+            return Ok(dir);
+        }
+        Ok(self.client.lookup(dir, &name(FRAMES)).await?.context("the frames are missing")?.ino)
+    }
+
     async fn work(&self, dir: Ino, kept: Option<Handle>) -> Result<()> {
         let (crowd, args) = (&self.crowd, &self.crowd.args);
         let data = Bytes::from(vec![self.index as u8; args.size as usize]);
         let gap = args.rate.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate.get());
         let mut due = Instant::now() + gap * self.index as u32;
-        let mut task = 0;
+        let (mut task, frames) = (0, self.frames(dir).await?);
         while crowd.await_turn(due).await {
             let began = if args.rate.is_some() { due } else { Instant::now() };
             let sent = self.client.shard_traffic().requests;
             match kept {
                 Some(handle) => self.append(handle, data.clone()).await?,
+                None if args.load == Load::Render => {
+                    self.render((dir, frames), task, data.clone()).await?
+                }
                 None if args.appends() => self.open_and_append(dir, data.clone()).await?,
                 None => self.create(dir, task, data.clone()).await?,
             }
@@ -222,6 +241,42 @@ impl Mount {
         self.client.stat(log).await?;
         let (_, handle) = self.client.open_after_writer(log, WRITING).await?;
         self.append(handle, data).await?;
+        self.client.release(handle).await;
+        Ok(())
+    }
+
+    async fn render(&self, (dir, frames): (Ino, Ino), task: u64, data: Bytes) -> Result<()> {
+        let client = &self.client;
+        let named = |task, extension| name(&format!("{}.{task}.{extension}", self.index));
+        let (draft, frame) = (named(task, "tmp"), named(task, "exr"));
+        let (_, handle) = client.create(frames, &draft, new(Kind::File), WRITING).await?;
+        client.write(handle, 0, data.clone()).await?;
+        self.sync_and_close(handle, false).await?;
+        self.find_absent(frames, &frame).await?;
+        let (mode, (expected, caller)) = (RenameMode::Replace, Default::default());
+        client.rename((frames, &draft), (frames, &frame), mode, expected, caller).await?;
+
+        let log = self.log(dir).await?;
+        self.kernel.opening.set(Some(log));
+        client.stat(log).await?;
+        let (_, handle) = client.open_after_writer(log, WRITING).await?;
+        self.kernel.opening.take();
+        client.append(handle, data).await?;
+        if client.has_appender_elsewhere(log) {
+            client.sync_own(handle).await?;
+        }
+        self.sync_and_close(handle, true).await?;
+
+        if let Some(old) = task.checked_sub(FRAMES_KEPT).map(|old| named(old, "exr")) {
+            let victim = client.lookup(frames, &old).await?.context("a frame is missing")?.ino;
+            client.remove(frames, &old, false, Some(victim), caller).await?;
+        }
+        Ok(())
+    }
+
+    async fn sync_and_close(&self, handle: Handle, appends: bool) -> Result<()> {
+        self.client.sync(handle, appends).await?;
+        self.client.flush(handle, 0).await?;
         self.client.release(handle).await;
         Ok(())
     }
@@ -254,14 +309,18 @@ impl Mount {
     /// The names that the tasks so far have left for good.
     fn saved_names(&self) -> usize {
         let (args, saved) = (&self.crowd.args, self.crowd.saved.load(SeqCst));
-        1 + args.entries + if args.appends() { 0 } else { saved }
+        1 + usize::from(args.load == Load::Render)
+            + args.entries
+            + if args.appends() { 0 } else { saved }
     }
 
     async fn keep_listing(&self, dir: Ino) -> Result<()> {
-        let mut due = Instant::now();
+        let (mut due, frames) = (Instant::now(), self.frames(dir).await?);
         while self.crowd.await_turn(due).await {
-            let (began, least) = (Instant::now(), self.saved_names());
-            let count = self.count_names(dir).await?;
+            // Frames come and go.
+            let least = if frames == dir { self.saved_names() } else { 0 };
+            let began = Instant::now();
+            let count = self.count_names(frames).await?;
             ensure!(
                 count >= least,
                 "a listing has {count} names, but {least} were saved before it"
