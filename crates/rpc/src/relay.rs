@@ -2,6 +2,8 @@
 //!
 //! Once a peer has been silent or late, each call goes to it both directly and through a relay, until the
 //! direct one is answered first. Any call may arrive twice in any case.
+//!
+//! A peer's silence counts only while the caller [is listening](baton_host::Host::listen_for).
 
 use std::{cell::RefCell, future::pending, pin::pin, time::Duration};
 
@@ -12,10 +14,13 @@ use serde::{Deserialize, Serialize};
 use crate::{MapWatch, Rpc};
 
 /// Whoever is called answers within [`HOLD`], so silence for this long means that it is not there.
-const ATTEMPT: Duration = HOLD.saturating_mul(2);
+pub const ATTEMPT: Duration = HOLD.saturating_mul(2);
 
 /// A call that is this late is repeated through a relay, while it is still waited for.
 const HEDGE_AFTER: Duration = HOLD.saturating_add(Duration::from_millis(20));
+
+/// For a call whose caller keeps the time.
+const UNLIMITED: Duration = Duration::from_secs(3600);
 
 /// Asks a shard role to make this call, and to pass back the reply if one comes.
 #[derive(Serialize, Deserialize)]
@@ -71,9 +76,23 @@ impl Routes {
         request: &C,
         timeout: Duration,
     ) -> Option<C::Reply> {
+        self.call_until(node, request, self.rpc.host().listen_for(timeout)).await
+    }
+
+    /// The same, but the direct call is given up when `patience` ends.
+    pub async fn call_until<C: Call + Clone>(
+        &self,
+        node: NodeId,
+        request: &C,
+        patience: impl Future<Output = ()>,
+    ) -> Option<C::Reply> {
         let peer = Address { node, role: C::TO };
         let direct = async {
-            let reply = self.rpc.call(node, request, timeout).await.ok()?;
+            let Either::Left(Ok(reply)) =
+                race(self.rpc.call(node, request, UNLIMITED), patience).await
+            else {
+                return None;
+            };
             self.relays.borrow_mut().remove(&peer);
             Some(reply)
         };
@@ -84,7 +103,7 @@ impl Routes {
         let is_relayed = self.relays.borrow().contains_key(&peer);
         let hedge = async {
             if !is_relayed {
-                self.rpc.host().sleep(HEDGE_AFTER).await;
+                self.rpc.host().listen_for(HEDGE_AFTER).await;
                 if !self.map.get().is_slow(node) {
                     self.expect_cut(peer);
                     if let Some(reply) = Box::pin(relayed()).await {

@@ -86,6 +86,15 @@ impl Routes {
         self.0.call_within(node, request, timeout).await
     }
 
+    pub async fn call_until<C: Relayable>(
+        &self,
+        node: NodeId,
+        request: &C,
+        patience: impl Future<Output = ()>,
+    ) -> Option<C::Reply> {
+        self.0.call_until(node, request, patience).await
+    }
+
     pub fn expect_cut(&self, peer: Address) {
         self.0.expect_cut(peer);
     }

@@ -8,7 +8,10 @@ use std::rc::Rc;
 
 use baton_wire::{Ino, shard::Refusal, token::Token};
 
-use super::{Leader, recall::RECOUNT_MAX};
+use super::{
+    Leader,
+    recall::{RECOUNT_MAX, RETRY},
+};
 
 impl Leader {
     /// Whether a request that shows the directory's times must first [join the others](Self::recall_in_common).
@@ -24,7 +27,7 @@ impl Leader {
     pub(super) async fn recall_in_common(self: &Rc<Self>, dir: Ino) {
         let work = self.clone().recall_all_kept_in(dir);
         if self.recalls.in_common.join_or_start(self, dir, work).await.is_err() {
-            self.recalls.progress.wait().await;
+            self.host().sleep(RETRY).await;
         }
     }
 
@@ -39,11 +42,11 @@ impl Leader {
         let mut pins = self.pins();
         loop {
             let kept = self.tokens.borrow_mut().kept_in(dir);
-            let Some((holder, last)) = kept.last().cloned() else { return Ok(()) };
+            if kept.is_empty() {
+                return Ok(());
+            }
             pins.add(kept.iter().map(|(_, token)| token));
-            self.recall(kept);
-            self.recalls.progress.wait().await;
-            self.recalls.progress.until(|| !self.tokens.borrow().is_recalled(&last, holder)).await;
+            self.recall_and_await_last(kept).await;
         }
     }
 }

@@ -156,6 +156,7 @@ impl Leader {
             let evicted = self.tokens.borrow_mut().sweep(SWEEP_BATCH);
             self.recall(evicted);
             self.tend_watchers();
+            self.revocations.tidy();
             let txns = self.transactions.finished.take();
             if !txns.is_empty() {
                 self.propose(Command::Forget { txns }).await?;

@@ -308,8 +308,9 @@ impl Leader {
 
     async fn publish(self: Rc<Self>, txn: TxnId, decision: Decision, telltale: Option<Telltale>) {
         if let Some(Telltale { session, seq, grace }) = telltale {
-            let (kept, progress) =
-                (|| self.tokens.borrow().kept_through(session, seq), &self.recalls.progress);
+            let kept = || self.tokens.borrow().kept_through(session, seq);
+            let waiting = self.recalls.progress.join(session);
+            let progress = &waiting.signal;
             if !grace.is_zero() {
                 let _either_way =
                     self.host().timeout(grace, progress.until(|| kept().is_empty())).await;

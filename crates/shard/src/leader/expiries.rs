@@ -112,7 +112,8 @@ impl Leader {
         if self.expiries.authors.borrow_mut().insert(session) {
             self.expiries.news.notify();
         }
-        self.recalls.voided.until(|| self.records().is_released(session)).await;
+        let waiting = self.revocations.voided.join(session);
+        waiting.signal.until(|| self.records().is_released(session)).await;
     }
 
     /// Call it just before the command enters the log, without yielding.
@@ -225,7 +226,7 @@ impl Leader {
         self.acquaintances.borrow_mut().forget(&self.map.get());
         self.routes.forget();
         self.fenced.notify();
-        self.recalls.voided.notify();
-        self.recalls.progress.notify();
+        self.revocations.voided.notify_all();
+        self.recalls.progress.notify_all();
     }
 }

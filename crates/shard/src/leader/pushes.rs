@@ -24,10 +24,7 @@ use baton_wire::{
 };
 use futures::{channel::oneshot, future::join_all};
 
-use super::{
-    Leader,
-    recall::{RETRY, SILENT_MAY_ANSWER_WITHIN},
-};
+use super::{Leader, recall::RETRY, revocations::SILENT_MAY_ANSWER_WITHIN};
 
 /// How many meetings with a mount are remembered for directories, and how many for other inodes.
 const MEETINGS_MAX: usize = 1 << 15;

@@ -66,11 +66,11 @@ impl Leader {
     pub(super) async fn limit_wait(self: Rc<Self>, ino: Ino, session: SessionId, version: u64) {
         let serial = self.tokens.borrow_mut().next_serial();
         while self.lacks_version(ino, session, version) && self.is_slow(session) {
-            if self.recalls.is_revoking(session) {
+            if self.revocations.is_under_way(session) {
                 // Writers that come close together share one.
                 self.host().sleep(LOOK_EVERY).await;
                 self.revoke_beside_others(session, serial);
-                self.recalls.voided.until(|| self.is_void(session, serial)).await;
+                self.until_void(session, serial).await;
                 return self.watchers.note_shown(ino, session, version);
             }
             self.host().sleep(LOOK_EVERY).await;

@@ -39,8 +39,7 @@ impl Leader {
                 self.shown_through.update(|earlier| earlier.max(fenced));
                 return Ok(());
             }
-            self.recall(kept);
-            self.recalls.progress.wait().await;
+            self.recall_and_await_last(kept).await;
         }
     }
 

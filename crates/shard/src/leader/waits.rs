@@ -45,6 +45,11 @@ impl<K: Copy + Hash + Eq> Waits<K> {
         self.0.borrow().contains_key(key)
     }
 
+    /// How many keys are waited on.
+    pub fn keys(&self) -> usize {
+        self.0.borrow().len()
+    }
+
     pub fn count(&self, key: &K) -> usize {
         self.0.borrow().get(key).map_or(0, |(_, count)| *count)
     }
