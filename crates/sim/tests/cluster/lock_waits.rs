@@ -1,9 +1,6 @@
 //! Queues for a lock that are long, or that meet an outage.
 
-use std::{
-    cell::Cell,
-    time::{Duration, Instant},
-};
+use std::{cell::Cell, time::Duration};
 
 use baton_sim::{Mount, name};
 use baton_wire::{
@@ -13,22 +10,28 @@ use baton_wire::{
 };
 use baton_world::Verdict;
 use futures::future::{join, join_all};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::script::*;
 
-/// The real time that it takes so many programs to have the lock once each, if all ask at once.
+/// The whole world runs on this thread. Its time on a core does not depend on what else the machine runs.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+/// The CPU time that it takes so many programs to have the lock once each, if all ask at once.
 async fn cost_of_queue(s: &Stage, ino: Ino, programs: usize) -> Duration {
-    let began = Instant::now();
+    let began = cpu_time();
     let take_turn = async |mount: &Mount| {
         let handle = mount.open(ino, true).await.unwrap();
         mount.lock(handle, whole_file(handle.0, LockMode::Exclusive), 10 * MINUTE).await.unwrap();
         mount.close(handle).await.unwrap();
     };
     join_all([&s.a, &s.b, &s.c].into_iter().cycle().take(programs).map(take_turn)).await;
-    began.elapsed()
+    cpu_time() - began
 }
 
-/// This is about real time, which the world does not count: a few thousand waiters must not keep
+/// This is about CPU time, which the world does not count: a few thousand waiters must not keep
 /// a shard's thread so busy that they get `EIO`.
 #[test]
 fn a_turn_costs_about_as_much_in_a_long_queue_as_in_a_short_one() {
