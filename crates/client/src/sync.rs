@@ -7,7 +7,7 @@ use baton_wire::{
     shard::Query,
     token::{SaveStores, Saving, Stamp},
 };
-use futures::{FutureExt, StreamExt, channel::oneshot, stream};
+use futures::{FutureExt, StreamExt, channel::oneshot, future::join, stream};
 
 use crate::{
     Client, Handle, Result,
@@ -48,7 +48,11 @@ impl Client {
             return self.settle(&file).await;
         }
         let is_token_proven = will_commit_under.is_some_and(|token| file.holds(token));
-        match self.save_others(&file, is_token_proven).await {
+        // Our own commits are most often the last, and then nothing is left to settle after this.
+        let (saved, settled) =
+            join(self.save_others(&file, is_token_proven), self.settle(&file)).await;
+        settled?;
+        match saved {
             Ok(version) => self.settle_with_others(&file, version).await?,
             // The file has gone, and so has no writer.
             Err(Errno::STALE) => self.settle(&file).await?,

@@ -265,6 +265,11 @@ impl Caches {
                 && doubts.due.is_some_and(|due| due <= self.host.now())
     }
 
+    /// Whether only attributes that are fetched from now on can vouch for the file's size.
+    pub fn is_in_doubt(&self, ino: Ino) -> bool {
+        !self.is_in_touch() || self.doubts.borrow().files.contains_key(&ino)
+    }
+
     /// `Some` if that has happened since the file was opened. A call takes the kernel's size before we
     /// hear of it, and we cannot tell how long before.
     pub fn hidden_bytes(&self, ino: Ino) -> Option<Range<u64>> {

@@ -253,7 +253,13 @@ impl Caches {
                 })
             };
             // A peek waits only for its turn, so a second would just lengthen the queue.
-            looks.extend((!peeks || Rc::strong_count(&peekers) == 2).then_some(look));
+            // So would a knock beside one that waits for its claim, and each would then fetch the attributes.
+            let awaits_claim = |it: &mut Inode| it.claimed_knocks > 0 && !it.has_knocks();
+            let is_of_use = match peeks {
+                true => Rc::strong_count(&peekers) == 2,
+                false => looks.is_empty() || self.with_inode(ino, awaits_claim) != Some(true),
+            };
+            looks.extend(is_of_use.then_some(look));
             peeks = match race(looks.next(), self.host.sleep(patience)).await {
                 Either::Left(Some(Some((true, _)))) if writer == Writer::HeldUp => return true,
                 Either::Left(Some(Some((_, is_too_high)))) => {
@@ -545,7 +551,10 @@ impl Caches {
             inode.is_paged |= flags.reads() && !flags.may_store() && inode.has_pages();
         });
         self.note_use(attr.ino, flags.has(libc::O_APPEND));
-        if self.with_inode(attr.ino, |inode| inode.handles) == Some(1) {
+        // Beside writers alone there was no read lease, and so no refresh to announce their rivals' changes.
+        let may_lease_first =
+            |it: &mut Inode| it.handles == 1 || !flags.writes() && it.readers == it.storers + 1;
+        if self.with_inode(attr.ino, may_lease_first) == Some(true) {
             self.note_announced(attr.ino, attr.content_version);
         }
     }

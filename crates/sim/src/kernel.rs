@@ -248,6 +248,11 @@ impl baton_client::Kernel for KernelCache {
         Box::pin(std::future::pending())
     }
 
+    fn may_have_unowned_pages(&self, _: Ino) -> bool {
+        let state = self.state.borrow();
+        state.needs_windows || state.stuck_refreshes.is_some()
+    }
+
     fn forget(&self, tokens: Vec<Token>) -> LocalBoxFuture<'static, ()> {
         let inodes = tokens.clone();
         self.forget_where(

@@ -1,11 +1,13 @@
-# CROWD-6, CROWD-7: `msync` and `ftruncate` of a file that all keep open cost the square (open)
+# CROWD-6, CROWD-7: `msync` and `ftruncate` of a file that all kept open cost the square
 
 **Found by** a tester (a model), on 0.4.0.
 
 **Seen.** One store and `msync` from each mount cost N(N−1) refreshes (CROWD-6). Forty `ftruncate`s took 4,903 messages and 5.5 s (CROWD-7).
 
-**Cause,** by reading. The pages or the write token pass from mount to mount, so no two changes share a round of refreshes (`shard/src/leader/{pages,watchers}.rs`).
+**Cause.** The pages or the write token pass from mount to mount, so no two changes shared a round of refreshes. And a mount that must lower its kernel's size waits for the file's pages first.
+Meanwhile it began one size probe after another, and each of those sent a `Stat`.
 
-**Fix to try.** As for [farm-4](farm-4-a-lock-passes-slowly-in-a-crowd.md).
+**Fix.** A store keeps the size, so a mount whose handles can all write is not refreshed for it. Truncations share their rounds, and no size probe begins beside one that waits for the pages.
+See [one file that all change](../../decisions/speed/one-file-that-all-change.md), which also says why SQLite in WAL mode is still slow.
 
-**Test,** which is expected to fail: `crowds::each_stores_into_a_mapping_of_a_file_that_all_have_open`, in the suite `calls`.
+**Tests.** `crowds::each_stores_into_a_mapping_of_a_file_that_all_have_open`, `each_lengthens_a_file_that_all_have_open` and `each_shortens_a_file_that_all_have_open`, in the suite `calls`.

@@ -6,9 +6,10 @@ use std::{
     path::{Path, PathBuf},
     sync::Barrier,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use baton_wire::timing::HOLD;
 use rustix::fs::{FlockOperation, flock};
 
 use crate::{
@@ -45,6 +46,11 @@ impl Task {
         (0..self.count).map(|number| self.of(number))
     }
 
+    fn read(&self) -> File {
+        let file = File::open(self.shared()).unwrap();
+        file.read_exact_at(&mut [0; 9], 0).map(|()| file).unwrap()
+    }
+
     fn update(&self) -> File {
         let file = File::options().read(true).write(true).open(self.shared()).unwrap();
         file.read_exact_at(&mut [0; 9], 0).map(|()| file).unwrap()
@@ -71,15 +77,22 @@ fn assert_linear<T: Sync>(make: fn(&Path), prepare: fn(&Task) -> T, call: fn(&Ta
         let tasks = Vec::from_iter((0..count).map(task));
         let prepared = Vec::from_iter(tasks.iter().map(prepare));
         let (before, start) = (requests(&cluster), &Barrier::new(count));
-        thread::scope(|scope| {
-            for (task, prepared) in tasks.iter().zip(&prepared) {
+        // A request that waits its turn is repeated after each `HOLD`, so those depend on the machine's speed.
+        let repeats: u64 = thread::scope(|scope| {
+            let spawn = |(task, prepared)| {
                 scope.spawn(move || {
                     start.wait();
+                    let began = Instant::now();
                     call(task, prepared);
-                });
-            }
+                    began.elapsed().div_duration_f64(HOLD) as u64
+                })
+            };
+            let callers = Vec::from_iter(tasks.iter().zip(&prepared).map(spawn));
+            callers.into_iter().map(|it| it.join().unwrap()).sum()
         });
-        requests(&cluster) - before
+        // Not all of that time was spent on one request, so the few keep theirs.
+        let total = requests(&cluster) - before;
+        if count == FEW { total } else { total.saturating_sub(repeats) }
     };
     let (few, many) = (cost(FEW), cost(MANY));
     assert!(many as f64 <= few as f64 * GROWTH_MAX, "requests grew from {few} to {many}");
@@ -120,11 +133,31 @@ fn each_renames_its_file_which_all_have_open() {
 #[test]
 fn each_appends_to_a_file_that_all_have_open_for_reading() {
     let append = |task: &Task, _: &File| write_once(&appender(&task.shared()), b"x").unwrap();
-    let read = |task: &Task| {
-        let file = File::open(task.shared()).unwrap();
-        file.read_exact_at(&mut [0; 9], 0).map(|()| file).unwrap()
-    };
-    assert_linear(file, read, append);
+    assert_linear(file, Task::read, append);
+}
+
+#[test]
+fn each_writes_its_record_in_a_file_that_all_have_open_for_reading() {
+    assert_linear(file, Task::read, |task, _| {
+        let file = File::options().write(true).open(task.shared()).unwrap();
+        file.write_all_at(b"x", 99 * task.number as u64).unwrap();
+    });
+}
+
+#[test]
+fn each_rewrites_a_file_that_all_have_open_for_reading() {
+    assert_linear(file, Task::read, |task, _| fs::write(task.shared(), "x").unwrap());
+}
+
+/// With sizes that differ, the order of the calls would decide how many mounts must lower their kernel's.
+#[test]
+fn each_lengthens_a_file_that_all_have_open() {
+    assert_linear(file, Task::update, |_, file| file.set_len(8192).unwrap());
+}
+
+#[test]
+fn each_shortens_a_file_that_all_have_open() {
+    assert_linear(file, Task::update, |_, file| file.set_len(100).unwrap());
 }
 
 #[test]

@@ -60,6 +60,37 @@ fn a_busy_reader_never_gets_the_version_before() {
     });
 }
 
+/// While all its handles can write, a node is not refreshed for a write that keeps the size.
+#[test]
+fn a_write_in_place_shows_on_a_node_whatever_handles_come_and_go() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    save(&there, 1);
+    let (far, mut number) = (updater(&there), 1u64);
+    let mut write_and_find = |file: &File, mapping: Option<&Mapping>| {
+        for _ in 0..3 {
+            number += 1;
+            far.write_all_at(&number.to_le_bytes(), 0).and_then(|()| far.sync_all()).unwrap();
+            mapping.inspect(|it| assert_eq!(it.load(0), number));
+            assert_eq!(sent(file, 0, 4096).unwrap(), number.to_le_bytes());
+        }
+    };
+    let first = updater(&here);
+    write_and_find(&first, None);
+    write_and_find(&first, Some(&Mapping::to_read(&first, 8)));
+    let reader = File::open(&here).unwrap();
+    let mapping = Mapping::to_read(&reader, 8);
+    mapping.load(0);
+    drop(first);
+    write_and_find(&reader, Some(&mapping));
+    let second = updater(&here);
+    drop((mapping, reader));
+    write_and_find(&second, Some(&Mapping::to_write(&second, 8)));
+    let _writer = writer(&here);
+    drop(second);
+    write_and_find(&File::open(&here).unwrap(), None);
+}
+
 #[test]
 fn every_kind_of_handle_has_the_new_end() {
     let cluster = Cluster::up();

@@ -39,6 +39,8 @@ pub struct Report<'a> {
     /// No file gets one. A symlink still does, since it is nearly always followed.
     pub omits_layouts: bool,
     pub answers_change: bool,
+    /// That change was to the content, and no append.
+    pub wrote_in_place: bool,
     /// That change was an append, and left the file with this size.
     pub appended_to: Option<u64>,
     answers_read: bool,
@@ -65,6 +67,7 @@ impl<'a> Report<'a> {
             is_sparing: false,
             omits_layouts: false,
             answers_change: false,
+            wrote_in_place: false,
             appended_to: None,
             answers_read: false,
             serial: leader.tokens.borrow_mut().next_serial(),
@@ -196,9 +199,10 @@ impl<'a> Report<'a> {
         self.leader.acquaint(&attr, self.session);
         let is_file = attr.kind == Kind::File;
         if is_file && !granted {
-            self.leader.watchers.add(attr.ino, self.session, self.serial, false);
+            self.leader.add_watch(attr.ino, self.session, self.serial);
         }
-        let version = if self.answers_change { u64::MAX } else { attr.content_version };
+        let asks_of_any = self.answers_change && !self.wrote_in_place;
+        let version = if asks_of_any { u64::MAX } else { attr.content_version };
         let point = self.appended_to.map(Point::End);
         let point = point.or(self.answers_read.then_some(Point::Version(version)));
         let is_watched = is_file

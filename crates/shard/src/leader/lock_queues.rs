@@ -311,6 +311,15 @@ impl Leader {
         }
     }
 
+    /// Whether the answer to a write brings the token back that was recalled during its commit. It spares the holder's
+    /// `fsync` a question, and since it hides no change the next holder can have one beside it.
+    pub(super) fn may_lend_to_holder(&self, ino: Ino, session: SessionId) -> bool {
+        self.records().has_queue(ino)
+            && session.node != self.host().node()
+            && !self.tokens.borrow().holds(&Token::Inode(ino), session)
+            && self.locks_now(ino).holder == Some((session, true))
+    }
+
     /// Tells a waiter that it has the lock. If nobody else has one, it gets the file's token too,
     /// however contended that is.
     pub(super) fn grant_with_lock(

@@ -11,7 +11,7 @@
 
 use std::{cell::RefCell, ops::Range, rc::Rc};
 
-use baton_host::{Either, Gate, Map, Permit, Set, race};
+use baton_host::{Either, Set, race};
 use baton_wire::{
     Errno, Ino, SessionId,
     shard::{Detail, Refusal},
@@ -23,7 +23,7 @@ use super::{
     Leader,
     recall::RETRY,
     tokens::Sender,
-    waits::{Flights, Waiting, Waits},
+    waits::{Flights, Turn, Turns, Waiting, Waits},
 };
 use crate::state::{
     Command,
@@ -34,7 +34,8 @@ use crate::state::{
 
 #[derive(Default)]
 pub struct Pages {
-    turns: RefCell<Map<Ino, Rc<Gate>>>,
+    /// Each is the right to take a file's pages from a mount.
+    pub turns: Turns<Ino>,
     /// A claim keeps its place in the queue while it is being asked for again.
     claims: Flights<(Ino, SessionId, u64), ()>,
     saves: Flights<(SessionId, u64), Result<(), Errno>>,
@@ -42,17 +43,6 @@ pub struct Pages {
     changing: Waits<Ino>,
     /// A change has ended, or a yield has begun.
     progress: Waits<Ino>,
-}
-
-/// The right to take a file's pages from a mount.
-struct Turn<'a>(&'a Pages, Ino, Rc<Gate>, Option<Permit>);
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        if Rc::strong_count(&self.2) == 2 {
-            self.0.turns.borrow_mut().remove(&self.1);
-        }
-    }
 }
 
 /// No other mount's claim is granted while this lives.
@@ -69,12 +59,17 @@ impl Pages {
         self.yielding.borrow().contains(&(ino, session))
     }
 
-    async fn turn(&self, ino: Ino) -> Turn<'_> {
-        let gate =
-            self.turns.borrow_mut().entry(ino).or_insert_with(|| Gate::new(1).into()).clone();
-        let mut turn = Turn(self, ino, gate, None);
-        turn.3 = Some(turn.2.enter(1).await);
-        turn
+    /// Takes a turn, unless the session is made to yield first: whoever has the turn may be waiting for that.
+    pub async fn turn_unless_yielding<'a>(
+        &self,
+        turns: &'a Turns<Ino>,
+        (ino, session): (Ino, SessionId),
+    ) -> Option<Turn<'a, Ino>> {
+        let waiting = self.progress.join(ino);
+        match race(waiting.signal.until(|| self.is_yielding(ino, session)), turns.take(ino)).await {
+            Either::Left(()) => None,
+            Either::Right(turn) => Some(turn),
+        }
     }
 }
 
@@ -108,7 +103,7 @@ impl Leader {
         // The asker could read nothing yet, and the token's holder may be waiting for a page of its own.
         let mut yielded = None;
         let _turn = loop {
-            let turn = self.pages.turn(ino).await;
+            let turn = self.pages.turns.take(ino).await;
             if writer().is_none() {
                 yielded = self.take_pages(ino, asker, ALL).await.map(|it| it.owner);
                 let waiting = self.pages.progress.join(ino);
@@ -119,7 +114,7 @@ impl Leader {
             self.await_writer(ino, writer).await;
             self.check()?;
         };
-        self.watch(asker, &[ino]);
+        self.watch_for_owner(ino, asker);
         // Other mounts' views say who a change would wait for.
         let mut pins = self.pins();
         if self.records().owner(ino).is_none_or(|it| it.session != asker) {
@@ -209,17 +204,15 @@ impl Leader {
             let writer = self.records().inode(ino).and_then(|inode| inode.writer);
             writer.is_some_and(|it| it.session == author)
         };
-        let is_yielding = || pages.is_yielding(ino, author);
-        let is_contested = pages.turns.borrow().contains_key(&ino)
-            || self.records().other_owner(ino, author).is_some();
-        if is_contested && !has_token() {
-            let waiting = pages.progress.join(ino);
-            let way = race(waiting.signal.until(is_yielding), pages.turn(ino)).await;
-            if let Either::Right(_turn) = way {
-                let size = self.records().inode(ino).map_or(0, |inode| inode.attr.size);
-                let bytes = bytes_at_stake(&order.change, size);
-                order.evidence.yielded = self.take_pages(ino, author, bytes).await;
-            }
+        let is_contested =
+            pages.turns.is_taken(ino) || self.records().other_owner(ino, author).is_some();
+        if is_contested
+            && !has_token()
+            && let Some(_turn) = pages.turn_unless_yielding(&pages.turns, (ino, author)).await
+        {
+            let size = self.records().inode(ino).map_or(0, |inode| inode.attr.size);
+            let bytes = bytes_at_stake(&order.change, size);
+            order.evidence.yielded = self.take_pages(ino, author, bytes).await;
         }
         Changing(pages, ino, pages.changing.join(ino))
     }

@@ -149,6 +149,10 @@ impl Leader {
     ) -> Result<bool, Refusal> {
         let mut asked = self.possible_openers(ino, Use::Buffer);
         asked.remove(&caller);
+        // A refusal is always safe, and each of the mounts that take turns would ask all the others.
+        if self.demands.is_taken(ino) || self.heat.borrow().has_rivals(ino, self.host().now()) {
+            return Ok(!asked.is_empty());
+        }
         Ok(!self.ask_about_use(asked, ino, Use::Buffer).await.is_empty())
     }
 

@@ -155,6 +155,7 @@ impl Leader {
         let settled = self.revocations.settled.take();
         if !settled.is_empty() {
             self.remember_open_files(|it| settled.contains(&it));
+            self.doubt_handles(|it| settled.contains(&it));
         }
         self.tokens.borrow_mut().void(session, serial);
         self.revocations.voided.notify(&session);

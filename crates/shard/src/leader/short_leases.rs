@@ -142,7 +142,9 @@ impl Leader {
                 Vec::from_iter(leases.running.borrow_mut().extract_if(|_, it| it.until <= now));
             for (token, Running { readers, .. }) in &over {
                 let serial = self.tokens.borrow_mut().next_serial();
-                readers.iter().for_each(|it| self.watchers.add(token.ino(), *it, serial, true));
+                for reader in readers {
+                    self.add_opener(token.ino(), *reader, serial, Default::default());
+                }
             }
             if !over.is_empty() {
                 leases.changed.notify();

@@ -1,8 +1,8 @@
-//! Two ways for a leader's tasks to meet: waiting on a key, and sharing one piece of work.
+//! Three ways for a leader's tasks to meet: waiting on a key, taking turns, and sharing one piece of work.
 
 use std::{cell::RefCell, hash::Hash, rc::Rc};
 
-use baton_host::{Map, Signal};
+use baton_host::{Gate, Map, Permit, Signal};
 use baton_wire::shard::Refusal;
 use futures::{FutureExt, channel::oneshot, future::Shared};
 
@@ -73,6 +73,39 @@ impl<K: Hash + Eq> Drop for Waiting<'_, K> {
             if *count == 0 {
                 keys.remove(&self.key);
             }
+        }
+    }
+}
+
+/// A line for each key, first come, first served.
+pub struct Turns<K>(RefCell<Map<K, Rc<Gate>>>);
+
+/// The next in line goes on when it is dropped.
+pub struct Turn<'a, K: Hash + Eq>(&'a Turns<K>, K, Rc<Gate>, Option<Permit>);
+
+impl<K> Default for Turns<K> {
+    fn default() -> Self {
+        Self(RefCell::default())
+    }
+}
+
+impl<K: Copy + Hash + Eq> Turns<K> {
+    pub async fn take(&self, key: K) -> Turn<'_, K> {
+        let gate = self.0.borrow_mut().entry(key).or_insert_with(|| Gate::new(1).into()).clone();
+        let mut turn = Turn(self, key, gate, None);
+        turn.3 = Some(turn.2.enter(1).await);
+        turn
+    }
+
+    pub fn is_taken(&self, key: K) -> bool {
+        self.0.borrow().contains_key(&key)
+    }
+}
+
+impl<K: Hash + Eq> Drop for Turn<'_, K> {
+    fn drop(&mut self) {
+        if Rc::strong_count(&self.2) == 2 {
+            self.0.0.borrow_mut().remove(&self.1);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_client::{Claim, Handle, Stake};
-use baton_fuse_coherence::{Freeze, Inode, Need, size_refused};
+use baton_fuse_coherence::{Freeze, Inode, Need, Tick, size_refused};
 use baton_fuse_proto::{
     abi,
     request::{Op, Request},
@@ -224,10 +224,23 @@ impl Filesystem {
     /// Gives the kernel an open file's current size, and takes its pages if they may be old. One pass
     /// is enough, since whatever is read afterwards is at least as new.
     pub async fn refresh(self: &Rc<Self>, ino: Ino) -> Result {
+        self.refresh_with(ino, None).await
+    }
+
+    /// The same with attributes that are as good as those of a `Stat` sent now, unless the kernel's size is in doubt.
+    pub fn refresh_to(self: Rc<Self>, attr: Attr) -> impl Future<Output = Result> {
+        let known = (!self.caches.is_in_doubt(attr.ino)).then(|| (attr, self.caches.now()));
+        async move { self.refresh_with(attr.ino, known).await }
+    }
+
+    async fn refresh_with(self: &Rc<Self>, ino: Ino, known: Option<(Attr, Tick)>) -> Result {
         let (began, stood_in) = self.caches.want_refresh(ino);
         let filesystem = self.clone();
         let in_person = async move {
-            let attr = filesystem.bring_up_to_date(ino, Need::Pages).await?;
+            let attr = match known {
+                Some((attr, since)) => Some(filesystem.bring(attr, since, Need::Pages).await?),
+                None => filesystem.bring_up_to_date(ino, Need::Pages).await?,
+            };
             // That has kept the end of any write that it overlapped.
             filesystem.lower_end(ino).await?;
             attr.inspect(|attr| filesystem.caches.refreshed(attr, began));
@@ -361,18 +374,22 @@ impl Filesystem {
         if self.caches.with_inode(ino, |_| ()).is_none() {
             return Ok(None);
         }
-        // An open that is under way will do the rest, once it finds its own attributes superseded.
-        let need = || match self.caches.with_inode(ino, |inode| inode.handles) {
-            Some(1..) => need,
-            Some(0) if self.client.is_held_by_path(ino) => need,
-            _ => Need::Reply,
-        };
         let since = self.caches.now();
         match self.client.stat(ino).await {
-            Ok(attr) => self.tellable(attr, since, need()).await.map(Some),
+            Ok(attr) => self.bring(attr, since, need).await.map(Some),
             // The file has gone, and cannot change any more.
             Err(Errno::STALE) => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    async fn bring(&self, attr: Attr, since: Tick, need: Need) -> Result<Attr> {
+        // An open that is under way will do the rest, once it finds its own attributes superseded.
+        let need = match self.caches.with_inode(attr.ino, |inode| inode.handles) {
+            Some(1..) => need,
+            Some(0) if self.client.is_held_by_path(attr.ino) => need,
+            _ => Need::Reply,
+        };
+        self.tellable(attr, since, need).await
     }
 }
