@@ -6,16 +6,13 @@ use baton_host::Time;
 use baton_rpc::CallError;
 use baton_wire::{
     Call, Level, NodeId, ShardId,
-    shard::{Answer, Ask, Detour, Header, Query, Refusal, Request, Submit},
+    shard::{Answer, Ask, Detour, Header, Probe, Refusal, Request, Submit},
+    timing::{ASK_AGAIN_AFTER, HOLD},
 };
 
 use crate::Client;
 
-/// How often the direct path is tried while a detour is in use.
-const PROBE_EVERY: Duration = Duration::from_millis(500);
-/// A leader answers a probe at once, so after this long a packet has been lost...
-const PROBE_WITHIN: Duration = Duration::from_millis(50);
-/// ...unless it has never answered within this time.
+/// Silence shows a lost packet only on a link that has ever answered within this time.
 const NEAR_WITHIN: Duration = Duration::from_millis(25);
 /// The longest that a call waits behind earlier ones.
 const QUEUED_MAX: Duration = Duration::from_secs(600);
@@ -26,7 +23,6 @@ pub(crate) struct Bypass {
     leader: NodeId,
     through: NodeId,
     since: Time,
-    probe_at: Time,
 }
 
 /// When a node's shards last answered, and when that request had been sent.
@@ -44,9 +40,20 @@ pub(crate) type Reply = Result<Result<Answer, Refusal>, CallError>;
 pub(crate) trait Routable:
     Call<Reply = Result<Answer, Refusal>> + Clone + Into<Request>
 {
+    fn header(&self) -> Header;
 }
-impl Routable for Ask {}
-impl Routable for Submit {}
+
+impl Routable for Ask {
+    fn header(&self) -> Header {
+        self.header
+    }
+}
+
+impl Routable for Submit {
+    fn header(&self) -> Header {
+        self.header
+    }
+}
 
 impl Client {
     /// Sends a request once. After silence, the next goes by the other kind of path.
@@ -58,7 +65,7 @@ impl Client {
         timeout: Duration,
     ) -> Reply {
         let Some(bypass) = self.bypass(shard, leader) else {
-            let reply = self.call_in_turn(leader, request, timeout).await;
+            let reply = self.call_leader(leader, request, timeout).await;
             if reply.is_err() {
                 self.0
                     .bypasses
@@ -68,7 +75,7 @@ impl Client {
             return reply;
         };
         let detour = Detour { leader, request: request.clone().into(), is_hedge: false };
-        self.probe(bypass, *detour.request.header());
+        self.probe(leader, request.header());
         let reply = self.call_in_turn(bypass.through, &detour, timeout).await;
         if !is_leaders(&reply) {
             self.0.bypasses.borrow_mut().remove(&shard);
@@ -85,8 +92,18 @@ impl Client {
         self.bypass(shard, leader).is_some_and(|bypass| bypass.since > sent)
     }
 
-    /// Repeats a late request through another member, if it is the path that is silent and not the leader that is
-    /// holding it. A change is still applied once (I6). If that is answered first, later requests go the same way.
+    pub(crate) fn end_detour(&self, shard: ShardId, leader: NodeId) {
+        if self.bypass(shard, leader).is_some() {
+            self.0.bypasses.borrow_mut().remove(&shard);
+        }
+    }
+
+    pub(crate) fn quickest_reply(&self, node: NodeId) -> Option<Duration> {
+        self.0.last_replies.borrow().get(&node).map(|it| it.quickest)
+    }
+
+    /// Repeats a request to a silent leader through another member. A change is still applied once (I6). If that
+    /// is answered first, later requests go the same way.
     pub(crate) async fn hedge(
         &self,
         shard: ShardId,
@@ -97,75 +114,84 @@ impl Client {
         // On a long or full link a copy would only lengthen the queue.
         let may_help = host.level().get() >= Level(9)
             && leader != host.node()
-            && self
-                .0
-                .last_replies
-                .borrow()
-                .get(&leader)
-                .is_none_or(|it| it.quickest <= NEAR_WITHIN)
+            && self.quickest_reply(leader).is_none_or(|it| it <= NEAR_WITHIN)
             && host.backlogs().is_empty();
         let detour =
             may_help.then(|| Detour { leader, request: request.clone().into(), is_hedge: true })?;
         let bypass = match self.bypass(shard, leader) {
             Some(bypass) => (bypass.since > sent).then_some(bypass)?,
-            None => {
-                let probe = probe_with(*detour.request.header());
-                self.0.rpc.call(leader, &probe, PROBE_WITHIN).await.err()?;
-                self.new_bypass(shard, leader)?
-            }
+            None => self.new_bypass(shard, leader)?,
         };
         let reply =
             Some(self.0.rpc.call(bypass.through, &detour, QUEUED_MAX).await).filter(is_leaders)?;
-        self.0.bypasses.borrow_mut().insert(shard, bypass);
+        if !self.is_late(shard, leader) {
+            self.0.bypasses.borrow_mut().insert(shard, bypass);
+        }
         Some(reply)
     }
 
-    /// Makes a call that does not time out while earlier ones are still being answered. On a slow link
-    /// it is queued behind those, and repeating it would only lengthen the queue.
-    async fn call_in_turn<C: Call>(
+    /// Makes a direct call. It does not time out while the leader says that it is late, since it is queued there.
+    async fn call_leader(
         &self,
-        node: NodeId,
-        request: &C,
+        leader: NodeId,
+        request: &impl Routable,
         timeout: Duration,
-    ) -> Result<C::Reply, CallError> {
-        let (host, sent) = (&self.0.host, self.0.host.now());
-        let (mut call, mut deadline) =
-            (pin!(self.0.rpc.call(node, request, QUEUED_MAX)), sent + timeout);
-        while host.now() < deadline {
-            if let Ok(reply) = host.timeout(deadline - host.now(), &mut call).await {
-                if reply.is_ok() {
-                    let arrived = host.now();
-                    let last = LastReply { sent, arrived, quickest: arrived - sent };
-                    let mut replies = self.0.last_replies.borrow_mut();
-                    let known = replies.entry(node).or_insert(last);
-                    *known = LastReply { quickest: known.quickest.min(last.quickest), ..last };
-                }
+    ) -> Reply {
+        let (host, sent, header) = (&self.0.host, self.0.host.now(), request.header());
+        let mut call = pin!(self.call_noted(leader, request));
+        // Even a request that is held has been answered by then, unless the leader is late.
+        let mut look_at = sent + timeout - HOLD;
+        loop {
+            if let Ok(reply) = host.timeout(look_at - host.now(), &mut call).await {
                 return reply;
             }
-            // A server holds a request for less than half of the timeout, so that alone excuses nothing.
-            if let Some(last) = self.0.last_replies.borrow().get(&node).filter(|it| it.sent <= sent)
-            {
-                deadline = last.arrived + timeout / 2;
+            let (now, mut deadline) = (host.now(), self.deadline(leader, sent, timeout));
+            if host.level().get() >= Probe::LEVEL {
+                if now >= sent + ASK_AGAIN_AFTER.max(timeout)
+                    && now >= deadline
+                    && self.is_late(header.shard, leader)
+                {
+                    return Ok(Err(Refusal::Working));
+                }
+                self.probe(leader, header);
+                deadline = deadline.max(self.probes(header.shard, leader).late_until + HOLD * 2);
             }
+            if now >= deadline {
+                return Err(CallError::TimedOut);
+            }
+            look_at = deadline.min(now + HOLD);
+        }
+    }
+
+    async fn call_in_turn(&self, member: NodeId, detour: &Detour, timeout: Duration) -> Reply {
+        let (host, sent) = (&self.0.host, self.0.host.now());
+        let (mut call, mut deadline) = (pin!(self.call_noted(member, detour)), sent + timeout);
+        while host.now() < deadline {
+            if let Ok(reply) = host.timeout(deadline - host.now(), &mut call).await {
+                return reply;
+            }
+            deadline = self.deadline(member, sent, timeout);
         }
         Err(CallError::TimedOut)
     }
 
-    /// Ends the detour if the leader answers directly, as one that was only slow soon does.
-    fn probe(&self, bypass: Bypass, header: Header) {
-        let (now, shard) = (self.0.host.now(), header.shard);
-        if now < bypass.probe_at {
-            return;
-        }
-        self.0
-            .bypasses
-            .borrow_mut()
-            .insert(shard, Bypass { probe_at: now + PROBE_EVERY, ..bypass });
-        self.spawn(|client| async move {
-            if client.0.rpc.call(bypass.leader, &probe_with(header), PROBE_EVERY).await.is_ok() {
-                client.0.bypasses.borrow_mut().remove(&shard);
-            }
-        });
+    /// A call does not time out while earlier ones are still being answered. On a slow link it is queued behind
+    /// those, and repeating it would only lengthen the queue.
+    fn deadline(&self, node: NodeId, sent: Time, timeout: Duration) -> Time {
+        let last = self.0.last_replies.borrow().get(&node).copied().filter(|it| it.sent <= sent);
+        // A server holds a request for less than half of the timeout, so that alone excuses nothing.
+        last.map_or(sent, |it| it.arrived + timeout / 2).max(sent + timeout)
+    }
+
+    async fn call_noted<C: Call>(&self, node: NodeId, request: &C) -> Result<C::Reply, CallError> {
+        let sent = self.0.host.now();
+        let reply = self.0.rpc.call(node, request, QUEUED_MAX).await?;
+        let arrived = self.0.host.now();
+        let last = LastReply { sent, arrived, quickest: arrived - sent };
+        let mut replies = self.0.last_replies.borrow_mut();
+        let known = replies.entry(node).or_insert(last);
+        *known = LastReply { quickest: known.quickest.min(last.quickest), ..last };
+        Ok(reply)
     }
 
     fn new_bypass(&self, shard: ShardId, leader: NodeId) -> Option<Bypass> {
@@ -177,12 +203,8 @@ impl Client {
         };
         let fit: Vec<_> = members.map(|member| member.node).filter(is_fit).collect();
         let through = *fit.get(host.random_below(fit.len() as u64) as usize)?;
-        Some(Bypass { leader, through, since: host.now(), probe_at: Time::default() })
+        Some(Bypass { leader, through, since: host.now() })
     }
-}
-
-fn probe_with(header: Header) -> Ask {
-    Ask { header, confirm: false, query: Query::Return { tokens: Vec::new() } }
 }
 
 /// Whether a detour has reached a leader that is serving.

@@ -493,9 +493,7 @@ impl Client {
     pub(crate) fn learn_term(&self, shard: ShardId, term: u64) -> bool {
         let known = self.0.cache.borrow_mut().shard(shard).raise_term(term);
         if known != 0 && known < term {
-            if let Some(channel) = self.0.channels.borrow().get(&shard) {
-                self.start_slowly(&channel.slow_start);
-            }
+            self.start_slowly(shard);
             self.void_tokens(Some(shard));
             self.watch_again(Some(shard), Unknown::NotYet);
         }

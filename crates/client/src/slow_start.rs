@@ -1,24 +1,24 @@
 //! Keeps a large cluster's mounts from swamping one shard's leader.
 //!
 //! A new term voids the shard's tokens. If it holds a directory that all paths go through, every thread of every
-//! mount asks for that at once. Replies are then late, and the probes, hedges and repeats that this brings are more
-//! than the leader can answer, so its queue never drains. Or it is replaced, and its successor gets the same.
+//! mount asks for that at once, where one thread of each would do.
 //!
-//! So a mount does as TCP does. After a new term or a timeout it has few queries in flight, and one more for each
-//! prompt reply. Those that wait mostly find what they wanted in the cache. For a while it takes lateness for load
-//! and not for a fault. Only time depends on any of this
+//! So a mount does as TCP does. After a new term, a timeout or word that the leader is late, it has few queries in
+//! flight, and one more for each reply of a leader that is not late. Those that wait mostly find what they wanted in
+//! the cache. Only time depends on any of this
 //! (journal/decisions/failover/slow-start-at-a-new-leader.md).
 
-use std::{cell::Cell, pin::pin, time::Duration};
+use std::{cell::Cell, pin::pin};
 
-use baton_host::{Gate, Host, Permit, Time};
+use baton_host::{Gate, Host, Permit};
 use baton_rpc::CallError;
 use baton_wire::{
+    NodeId, ShardId,
     shard::{Query, Refusal},
     timing::HOLD,
 };
 
-use crate::{Client, Result, detour::Reply, doubt::DOUBT_AFTER, patience::Patience};
+use crate::{Client, Result, detour::Reply, patience::Patience, request::Channel};
 
 /// Up to so many mounts make a queue that drains by itself, so they do not start slowly.
 const FEW_MOUNTS: u64 = 48;
@@ -26,26 +26,18 @@ const FEW_MOUNTS: u64 = 48;
 const SHARED_LIMIT: u64 = 512;
 /// A limit that has risen to this is lifted.
 const LIFTED_AT: u64 = 32;
-/// How long lateness is taken for load. It outlasts a new leader's notice.
-const EXCUSED_FOR: Duration = Duration::from_secs(4);
 
 /// For one shard.
 pub(crate) struct SlowStart {
     limit: Cell<u64>,
     turns: Gate,
-    excused_until: Cell<Time>,
     /// How often the leader has answered, or said that it is working.
     replies: Cell<u64>,
 }
 
 impl Default for SlowStart {
     fn default() -> Self {
-        Self {
-            limit: Cell::new(LIFTED_AT),
-            turns: Gate::new(u64::MAX),
-            excused_until: Cell::default(),
-            replies: Cell::new(0),
-        }
+        Self { limit: Cell::new(LIFTED_AT), turns: Gate::new(u64::MAX), replies: Cell::new(0) }
     }
 }
 
@@ -54,11 +46,6 @@ impl SlowStart {
     pub(crate) fn limits(&self, query: &Query) -> bool {
         self.limit.get() < LIFTED_AT
             && matches!(query, Query::Lookup { .. } | Query::Stat { .. } | Query::Enter { .. })
-    }
-
-    /// Whether a late reply is no reason to doubt the leader, or the way to it.
-    pub(crate) fn excuses_lateness(&self, now: Time) -> bool {
-        now < self.excused_until.get()
     }
 
     /// A turn is for one attempt, so a query that the leader holds keeps no other out for long. The wait
@@ -89,27 +76,24 @@ impl SlowStart {
 }
 
 impl Client {
-    pub(crate) fn start_slowly(&self, pace: &SlowStart) {
+    pub(crate) fn start_slowly(&self, shard: ShardId) {
         let mounts = self.0.map.get().sessions.len() as u64;
-        if mounts > FEW_MOUNTS {
-            pace.set_limit((SHARED_LIMIT / mounts).max(1));
-            pace.excused_until.set(self.0.host.now() + EXCUSED_FOR);
+        if let Some(channel) = self.0.channels.borrow().get(&shard).filter(|_| mounts > FEW_MOUNTS)
+        {
+            channel.slow_start.set_limit((SHARED_LIMIT / mounts).max(1));
         }
     }
 
-    /// Takes note of how an attempt that was `sent` then has ended.
-    pub(crate) fn note_reply(&self, pace: &SlowStart, reply: &Reply, sent: Time) {
-        let held = match reply {
-            Ok(Ok(_)) => Duration::ZERO,
-            Ok(Err(Refusal::Working | Refusal::Advancing)) => HOLD,
-            Err(CallError::TimedOut) => return self.start_slowly(pace),
+    /// Takes note of how an attempt has ended.
+    pub(crate) fn note_reply(&self, channel: &Channel, leader: NodeId, reply: &Reply) {
+        let pace = &channel.slow_start;
+        match reply {
+            Ok(Ok(_) | Err(Refusal::Working | Refusal::Advancing)) => {}
+            Err(CallError::TimedOut) => return self.start_slowly(channel.shard),
             _ => return,
-        };
+        }
         pace.replies.update(|count| count + 1);
-        let now = self.0.host.now();
-        // Over a long link no reply is prompt, and the limit must not stay for ever.
-        let may_rise = now - sent < held + DOUBT_AFTER || !pace.excuses_lateness(now);
-        if may_rise && pace.limit.get() < LIFTED_AT {
+        if pace.limit.get() < LIFTED_AT && !self.is_late(channel.shard, leader) {
             pace.set_limit(pace.limit.get() + 1);
         }
     }

@@ -6,6 +6,7 @@
 //! the store with its entries, and is sent by the thread that has synced them.
 
 mod elections;
+mod endings;
 mod forks;
 mod hollow;
 mod inbound;
@@ -72,6 +73,7 @@ pub(crate) struct Node {
     lag: lag::Lag,
 
     ticks: u64,
+    gaps: endings::Gaps,
     election_ticks: usize,
     /// It stands for election at every tick before this one, if there is no leader.
     eager_until: u64,
@@ -140,6 +142,7 @@ impl Node {
             leader_applied: 0,
             lag: lag::Lag::new(host.now()),
             ticks: 0,
+            gaps: endings::Gaps::new(host.now()),
             election_ticks: ELECTION_TICKS.start,
             eager_until: 0,
             awaits_turn: false,
@@ -182,6 +185,7 @@ impl Node {
     /// `beat` counts the role's ticks, so that its groups' heartbeats fall together.
     pub fn tick(&mut self, beat: u64) {
         self.ticks += 1;
+        self.gaps.note_tick(self.host.now());
         self.trim();
         self.serve_probation();
         self.measure_lag();

@@ -194,6 +194,10 @@ impl<M: Machine> Replica<M> {
         if leading != self.leading() {
             let (group, term) = (self.stored.group, node.term());
             tracing::debug!(group, term, is_leader = leading.is_some(), "leadership changed");
+            if let Some(ended) = self.leading() {
+                let (why, stalled) = (node.why_term_ended(ended), node.recent_stall());
+                tracing::info!(group, term = ended, ?stalled, "this node no longer leads: {why}");
+            }
             self.reign.replace(leading.map(Reign::new));
         }
         self.leader.set(leader);

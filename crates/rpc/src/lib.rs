@@ -2,6 +2,7 @@
 
 mod council;
 mod endpoint;
+mod lateness;
 mod leader;
 mod map;
 mod ration;
@@ -9,6 +10,7 @@ pub mod relay;
 pub mod seeds;
 mod slow;
 mod traffic;
+mod turns;
 
 pub use council::{CouncilLink, Seed};
 pub use endpoint::{CallError, Rpc};
@@ -16,3 +18,4 @@ pub use map::{MapWatch, introduce};
 pub use ration::Ration;
 pub use slow::SlowWaits;
 pub use traffic::{EXCUSE_MAX, Traffic};
+pub use turns::Rank;

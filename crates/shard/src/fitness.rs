@@ -13,6 +13,8 @@ use crate::room::Room;
 
 /// A mount counts as out of reach once it has taken detours for this long, with no longer gap.
 const DETOUR_COUNTS: Duration = Duration::from_secs(2);
+/// Counting at each detour would cost the square of the mounts.
+const COUNT_EVERY: Duration = Duration::from_millis(100);
 /// A node is unfit when one mount in this many, and at least two, are out of reach.
 const UNFIT_SHARE: usize = 4;
 const UNFIT_FOR: Duration = Duration::from_secs(60);
@@ -26,6 +28,7 @@ pub struct Fitness {
     started_at: Time,
     /// When each mount was first and last seen to take a detour, in its current run of them.
     detours: RefCell<Map<NodeId, (Time, Time)>>,
+    count_at: Cell<Time>,
     unreachable_until: Cell<Time>,
     resigned_until: Cell<Time>,
     pub room: Rc<Room>,
@@ -33,12 +36,23 @@ pub struct Fitness {
 
 impl Fitness {
     pub fn new(room: Rc<Room>, started_at: Time) -> Self {
-        let (detours, unreachable_until, resigned_until) = Default::default();
-        Self { started_at, detours, unreachable_until, resigned_until, room }
+        let (detours, count_at, unreachable_until, resigned_until) = Default::default();
+        Self { started_at, detours, count_at, unreachable_until, resigned_until, room }
     }
 
     pub fn is_fit(&self, now: Time) -> bool {
-        self.is_fit_but_for_room(now) && !self.room.is_cramped()
+        self.flaw(now).is_none()
+    }
+
+    /// Why it is unfit, if it is.
+    pub fn flaw(&self, now: Time) -> Option<&'static str> {
+        if now < self.resigned_until.get() {
+            Some("this node is about to stop")
+        } else if now < self.unreachable_until.get() {
+            Some("many mounts cannot reach this node")
+        } else {
+            self.room.is_cramped().then_some("this node's disk is nearly full")
+        }
     }
 
     pub fn is_fit_but_for_room(&self, now: Time) -> bool {
@@ -57,8 +71,13 @@ impl Fitness {
     /// One of so many `mounts` has sent a request through another node.
     pub fn note_detour(&self, mount: NodeId, mounts: usize, now: Time) {
         let mut detours = self.detours.borrow_mut();
+        let (first, last) = detours.entry(mount).or_insert((now, now));
+        (*first, *last) = (if now - *last < DETOUR_COUNTS { *first } else { now }, now);
+        if now < self.count_at.get() {
+            return;
+        }
+        self.count_at.set(now + COUNT_EVERY);
         detours.retain(|_, (_, last)| now - *last < DETOUR_COUNTS);
-        detours.entry(mount).or_insert((now, now)).1 = now;
         let lasting = detours.values().filter(|(first, _)| now - *first >= DETOUR_COUNTS).count();
         if lasting >= (mounts / UNFIT_SHARE).max(2)
             && self.unreachable_until.replace(now + UNFIT_FOR) <= now

@@ -17,6 +17,7 @@ mod fitness;
 mod leader;
 mod lost_changes;
 mod peer;
+mod ranks;
 mod relays;
 mod replica;
 mod role;

@@ -39,6 +39,23 @@ pub const PATIENCE: Duration = Duration::from_secs(15);
 /// caller can tell a wait from a death.
 pub const HOLD: Duration = Duration::from_millis(300);
 
+/// A leader whose work waits this long for its turn is late: its mounts wait, and accuse nobody (docs/overload.md).
+pub const LATE_FROM: Duration = Duration::from_millis(25);
+
+/// A late leader drops a request that has waited this long for its turn.
+pub const QUEUED_MAX: Duration = Duration::from_secs(6);
+
+/// How long it holds a mount's request, in place of [`HOLD`].
+pub const LATE_HOLD: Duration = HOLD.saturating_mul(5);
+
+/// How long a mount waits for a late leader before it asks again.
+pub const ASK_AGAIN_AFTER: Duration = Duration::from_secs(8);
+// So every request that is served is still awaited, and asking again comes well before giving up.
+const _: () = assert!(
+    QUEUED_MAX.as_millis() + LATE_HOLD.as_millis() + HOLD.as_millis() < ASK_AGAIN_AFTER.as_millis()
+        && ASK_AGAIN_AFTER.as_millis() < PATIENCE.as_millis()
+);
+
 /// How long a write token's holder may keep its session, and yet answer no recall by any route, before it loses the token.
 pub const SEIZE_AFTER: Duration = Duration::from_secs(20);
 // A holder that has stopped is fenced instead, even if the council has an election meanwhile.

@@ -34,7 +34,8 @@ fn fuzz_messages() {
             council::Relay, council::Leave, council::ResignCouncil, council::FindStraggler);
         values!(bytes => council::Nudge, council::Forfeit, council::DiskFailed, council::StoreLoad,
             council::DiskRolledBack, council::Pulse, shard::Doubt);
-        calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
+        calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards,
+            shard::Probe);
         calls!(bytes => snapshot::TakeSnapshot, snapshot::DropSnapshot, snapshot::SetSchedule,
             snapshot::ReportPinned, snapshot::AwaitSnapshot, snapshot::ReadPast);
         calls!(bytes => snapshot::ListChanged, restore::MakeClone, restore::MakeGraft);

@@ -83,6 +83,7 @@ fn golden_public_messages() {
         shard::Condemn,
         shard::ListNamed,
         shard::Detour,
+        shard::Probe,
         shard::ResignShards,
         snapshot::TakeSnapshot,
         snapshot::DropSnapshot,

@@ -65,6 +65,11 @@ impl World {
         self.process(Address { node, role }).inspect(|it| it.packet_cost.set(nanos(cost)));
     }
 
+    /// The same for each time that a request's handler, or another of a leader's tasks, is run.
+    pub fn set_step_cost(&self, node: NodeId, role: Role, cost: Duration) {
+        self.process(Address { node, role }).inspect(|it| it.step_cost.set(nanos(cost)));
+    }
+
     /// Makes the node's clock run fast or slow, by at most [`DRIFT_MAX_PPM`].
     pub fn set_drift(&self, node: NodeId, ppm: i64) {
         assert!(ppm.abs() <= DRIFT_MAX_PPM, "the protocol promises nothing at such a drift");

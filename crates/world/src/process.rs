@@ -53,6 +53,8 @@ pub(crate) struct Process {
     receiver: RefCell<Option<Receiver>>,
     /// The nanoseconds for which each packet, in or out, keeps its thread busy.
     pub packet_cost: Cell<u64>,
+    /// The same for each step of a task that is [timed](Platform::time_step).
+    pub step_cost: Cell<u64>,
     busy_until: Cell<u64>,
     /// What is waiting for that thread. An [`Event::Turn`] is due while there is any.
     run_queue: RefCell<VecDeque<Action>>,
@@ -61,7 +63,7 @@ pub(crate) struct Process {
 impl Process {
     pub fn new(world: World, address: Address, machine: Rc<Machine>) -> Self {
         let (rng, disk) = (RefCell::new(world.rng()), machine.drive.for_this_life());
-        let (level, paused, backlog, receiver, packet_cost, busy_until, run_queue) =
+        let (level, paused, backlog, receiver, packet_cost, step_cost, busy_until, run_queue) =
             Default::default();
         let (alive, release) = (Cell::new(true), machine.release.get());
         Self {
@@ -77,6 +79,7 @@ impl Process {
             backlog,
             receiver,
             packet_cost,
+            step_cost,
             busy_until,
             run_queue,
         }
@@ -98,9 +101,13 @@ impl Process {
         self.world.0.executor.now() < self.busy_until.get() || !self.run_queue.borrow().is_empty()
     }
 
-    fn charge_for_packet(&self) {
-        let now = self.world.0.executor.now();
-        self.busy_until.update(|until| until.max(now) + self.packet_cost.get());
+    /// When its thread has done what it has been charged for.
+    fn free_at(&self) -> u64 {
+        self.busy_until.get().max(self.world.0.executor.now())
+    }
+
+    fn charge(&self, cost: &Cell<u64>) {
+        self.busy_until.set(self.free_at() + cost.get());
     }
 
     pub fn act(self: &Rc<Self>, action: Action) {
@@ -155,7 +162,7 @@ impl Process {
             }
             Action::Wake(waker) => waker.wake(),
             Action::Receive(event) => {
-                self.charge_for_packet();
+                self.charge(&self.packet_cost);
                 let receiver = self.receiver.borrow().clone();
                 if let Some(receiver) = receiver {
                     receiver(event);
@@ -216,6 +223,13 @@ impl Platform for Simulated {
         self.0.rng.borrow_mut().draw()
     }
 
+    fn time_step(&self, step: &mut dyn FnMut()) -> Duration {
+        let began = self.0.free_at();
+        self.0.charge(&self.0.step_cost);
+        step();
+        Duration::from_nanos(self.0.free_at() - began)
+    }
+
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
         self.0.world.0.executor.spawn(Some(self.0.clone()), task);
     }
@@ -252,7 +266,7 @@ impl Platform for Simulated {
         let size = packet.head.len() + packet.bulk.len();
         assert!(size <= PACKET_MAX, "{:?} sent {size} bytes in one packet", self.0.address);
         if self.0.is_alive() && !self.0.machine.drive.has_tripped() {
-            self.0.charge_for_packet();
+            self.0.charge(&self.0.packet_cost);
             self.0.world.send(Envelope { from: self.0.address, to, packet });
         }
     }

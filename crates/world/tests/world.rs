@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use baton_rpc::{CallError, Rpc};
+use baton_rpc::{CallError, Rank, Rpc};
 use baton_wire::{NodeId, Role, call};
 use baton_world::{DRIFT_MAX_PPM, DiskFaults, Verdict, Weather, World};
 use serde::{Deserialize, Serialize};
@@ -181,16 +181,20 @@ fn an_eager_request_overtakes_no_earlier_one_and_is_answered_if_it_has_to_wait()
     let (server, begun) = (Rpc::new(world.host(B, Role::Store)), Rc::new(RefCell::new(Vec::new())));
     let (host, log) = (server.host().clone(), begun.clone());
     let is_quick = |Echo(number): &Echo| *number != 2;
-    server.serve_eagerly(is_quick, move |_, Echo(number)| {
-        let (host, log) = (host.clone(), log.clone());
-        async move {
-            log.borrow_mut().push(number);
-            if number == 1 {
-                host.sleep(delay).await;
+    server.serve_eagerly(
+        is_quick,
+        |_, _| Rank::InTurn(SECOND),
+        move |_, Echo(number)| {
+            let (host, log) = (host.clone(), log.clone());
+            async move {
+                log.borrow_mut().push(number);
+                if number == 1 {
+                    host.sleep(delay).await;
+                }
+                number
             }
-            number
-        }
-    });
+        },
+    );
     let rpc = Rpc::new(world.host(A, Role::Mount));
     let calls = (0..4).map(async |number| rpc.call(B, &Echo(number), SECOND).await.unwrap());
     assert_eq!(world.block_on(futures::future::join_all(calls)), [0, 1, 2, 3]);

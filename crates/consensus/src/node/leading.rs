@@ -14,7 +14,7 @@ const UNCOMMITTED_MAX: u64 = 8192;
 /// Proposals wait during a hand-over, so one that takes longer is called off...
 const HAND_OVER_TICKS: u64 = 3;
 /// ...and the next begins no sooner than this after the last.
-const HAND_OVER_GAP_TICKS: u64 = 10;
+pub(super) const HAND_OVER_GAP_TICKS: u64 = 10;
 /// A leader whose disk has held back its proposals for this long hands over.
 const CONGESTED_TICKS: u64 = 5;
 
@@ -103,7 +103,7 @@ impl Node {
         // If this node is needed, every commit waits for a disk like its own, whoever leads.
         let holds_up = self.store.is_congested() && !self.store.room.get().is_needed;
         self.congested_ticks = if holds_up { self.congested_ticks + 1 } else { 0 };
-        if self.congested_ticks >= CONGESTED_TICKS {
+        if self.is_held_up_by_disk() {
             self.transfer(None);
         }
         self.steer();
@@ -112,6 +112,10 @@ impl Node {
         self.earlier_commit = self.raw.raft.raft_log.committed;
         let now = self.ticks;
         self.heard.retain(|_, until| now <= *until);
+    }
+
+    pub(super) fn is_held_up_by_disk(&self) -> bool {
+        self.congested_ticks >= CONGESTED_TICKS
     }
 
     /// The index after which some follower needs entries, and whether one is getting a snapshot.

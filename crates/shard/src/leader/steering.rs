@@ -20,7 +20,8 @@ const HAND_OVER_TICKS: u32 = 2;
 impl Leader {
     pub async fn detour(self: Rc<Self>, detour: Detour) -> Result<Answer, Refusal> {
         let (mount, mounts) = (detour.request.header().session.node, self.map.get().sessions.len());
-        if !detour.is_hedge {
+        // A late leader's mounts may have taken its silence for a cut link.
+        if !detour.is_hedge && !self.rpc.is_late() {
             self.fitness.note_detour(mount, mounts, self.host().now());
         }
         self.routes.expect_cut(Address { node: mount, role: Role::Mount });
@@ -61,6 +62,12 @@ impl Leader {
         let is_urgent = must_go || !self.fitness.has_lasted(self.host().now());
         for node in self.successors(must_go) {
             if self.rpc.call(node, &Offer { is_urgent }, HOLD).await == Ok(true) {
+                let why = match self.fitness.flaw(self.host().now()) {
+                    Some(flaw) => flaw,
+                    None if must_go => "the council lets this node lead nothing",
+                    None => "the council prefers that node",
+                };
+                tracing::info!(shard = %self.shard, to = %node, "handing the lead over: {why}");
                 self.group.transfer(Some(node));
                 return true;
             }
