@@ -69,13 +69,6 @@ impl SlowStart {
         }
     }
 
-    pub(crate) fn limits_change(&self, change: &baton_wire::shard::Change) -> bool {
-        use baton_wire::shard::Change::*;
-        baton_host::experiment('w')
-            && self.limit.get() < LIFTED_AT
-            && !matches!(change, Flush { .. } | Release { .. } | Lock { .. } | CancelLock { .. })
-    }
-
     fn set_limit(&self, limit: u64) {
         self.limit.set(limit);
         self.turns.resize(if limit < LIFTED_AT { limit } else { u64::MAX });
@@ -85,12 +78,7 @@ impl SlowStart {
 impl Client {
     pub(crate) fn start_slowly(&self, shard: ShardId) {
         let mounts = self.0.map.get().sessions.len() as u64;
-        if let Some(channel) = self
-            .0
-            .channels
-            .borrow()
-            .get(&shard)
-            .filter(|_| mounts > FEW_MOUNTS && !baton_host::experiment('n'))
+        if let Some(channel) = self.0.channels.borrow().get(&shard).filter(|_| mounts > FEW_MOUNTS)
         {
             channel.slow_start.set_limit((SHARED_LIMIT / mounts).max(1));
         }

@@ -38,9 +38,3 @@ pub fn preload<T>(value: &T) {
     }
     std::hint::black_box(value);
 }
-
-/// Whether `$QX` has this letter. It switches parts of the design off, to measure each.
-pub fn experiment(letter: char) -> bool {
-    static SET: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    SET.get_or_init(|| std::env::var("QX").unwrap_or_default()).contains(letter)
-}

@@ -127,7 +127,7 @@ impl Turns {
     }
 
     fn may_start(&self) -> bool {
-        self.has_time() && (self.starting.get() < STARTING_MAX || baton_host::experiment('s'))
+        self.has_time() && self.starting.get() < STARTING_MAX
     }
 
     fn pace(
@@ -140,7 +140,7 @@ impl Turns {
             if paced.waker.borrow().is_some() {
                 return Poll::Pending;
             }
-            if turns.has_time() || baton_host::experiment('a') || paced.task.borrow().is_none() {
+            if turns.has_time() || paced.task.borrow().is_none() {
                 return turns.resume(&paced, context.waker());
             }
             paced.waker.replace(Some(context.waker().clone()));
@@ -159,13 +159,6 @@ impl Turns {
     fn step(&self, task: &mut LocalBoxFuture<'static, ()>, waker: &Waker) -> Poll<()> {
         let (mut context, mut outcome) = (Context::from_waker(waker), Poll::Pending);
         let took = self.host.time_step(&mut || outcome = task.as_mut().poll(&mut context));
-        let took = if baton_host::experiment('s') {
-            Duration::ZERO
-        } else if baton_host::experiment('8') {
-            took / 4
-        } else {
-            took
-        };
         self.spent.update(|spent| spent + took);
         outcome
     }
