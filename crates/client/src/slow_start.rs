@@ -3,9 +3,8 @@
 //! A new term voids the shard's tokens. If it holds a directory that all paths go through, every thread of every
 //! mount asks for that at once, where one thread of each would do.
 //!
-//! So a mount does as TCP does. After a new term, a timeout or word that the leader is late, it has few queries in
-//! flight, and one more for each reply of a leader that is not late. Those that wait mostly find what they wanted in
-//! the cache. Only time depends on any of this
+//! So a mount does as TCP does. After a new term or a timeout it has few queries in flight, and one more for each
+//! reply. Those that wait mostly find what they wanted in the cache. Only time depends on any of this
 //! (journal/decisions/failover/slow-start-at-a-new-leader.md).
 
 use std::{cell::Cell, pin::pin};
@@ -87,13 +86,15 @@ impl Client {
     /// Takes note of how an attempt has ended.
     pub(crate) fn note_reply(&self, channel: &Channel, leader: NodeId, reply: &Reply) {
         let pace = &channel.slow_start;
-        match reply {
-            Ok(Ok(_) | Err(Refusal::Working | Refusal::Advancing)) => {}
+        let may_rise = match reply {
+            Ok(Ok(_)) => true,
+            // More would only be held too, and asked again.
+            Ok(Err(Refusal::Working | Refusal::Advancing)) => !self.is_late(channel.shard, leader),
             Err(CallError::TimedOut) => return self.start_slowly(channel.shard),
             _ => return,
-        }
+        };
         pace.replies.update(|count| count + 1);
-        if pace.limit.get() < LIFTED_AT && !self.is_late(channel.shard, leader) {
+        if may_rise && pace.limit.get() < LIFTED_AT {
             pace.set_limit(pace.limit.get() + 1);
         }
     }

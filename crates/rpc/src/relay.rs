@@ -3,7 +3,7 @@
 //! Once a peer has been silent or late, each call goes to it both directly and through a relay, until the
 //! direct one is answered first. Any call may arrive twice in any case.
 //!
-//! A peer's silence counts only while the caller [is listening](baton_host::Host::listen_for).
+//! A peer's silence counts only while the caller [is listening](Rpc::listen_for).
 
 use std::{cell::RefCell, future::pending, pin::pin, time::Duration};
 
@@ -76,7 +76,7 @@ impl Routes {
         request: &C,
         timeout: Duration,
     ) -> Option<C::Reply> {
-        self.call_until(node, request, self.rpc.host().listen_for(timeout)).await
+        self.call_until(node, request, self.rpc.listen_for(timeout)).await
     }
 
     /// The same, but the direct call is given up when `patience` ends.
@@ -103,7 +103,7 @@ impl Routes {
         let is_relayed = self.relays.borrow().contains_key(&peer);
         let hedge = async {
             if !is_relayed {
-                self.rpc.host().listen_for(HEDGE_AFTER).await;
+                self.rpc.listen_for(HEDGE_AFTER).await;
                 if !self.map.get().is_slow(node) {
                     self.expect_cut(peer);
                     if let Some(reply) = Box::pin(relayed()).await {

@@ -89,15 +89,15 @@ impl Leader {
 
     /// Ends when a question that is sent now has gone unanswered for too long.
     async fn bear_silence(&self, session: SessionId) {
-        let (host, late) = (self.host(), &self.revocations.late);
-        host.listen_for(LATE_AFTER).await;
+        let (rpc, late) = (&self.rpc, &self.revocations.late);
+        rpc.listen_for(LATE_AFTER).await;
         let _late = late.join(session);
-        host.listen_for(ATTEMPT - LATE_AFTER).await;
+        rpc.listen_for(ATTEMPT - LATE_AFTER).await;
         let mut silence = ATTEMPT;
         // Those that answer last were as much part of the crowd as the first.
         let is_in_crowd = late.keys() >= CROWD_MIN;
         while is_in_crowd && silence < CROWD_PATIENCE && !self.is_silent(session) {
-            host.listen_for(LOOK_EVERY).await;
+            rpc.listen_for(LOOK_EVERY).await;
             silence += LOOK_EVERY;
         }
     }

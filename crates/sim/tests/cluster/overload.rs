@@ -94,7 +94,7 @@ impl Farm {
     async fn stop(&self, stage: &Stage) {
         self.rate.set(0);
         stage.world.sleep(20 * SECOND).await;
-        println!("{:?}", stage.world.counters().requests);
+        println!("requests by method: {:?}", stage.world.counters().requests);
         assert_eq!(self.failed.get(), 0);
     }
 }
