@@ -83,31 +83,48 @@ impl Turns {
     }
 
     pub fn start(self: &Rc<Self>, Work { mut task, is_quick }: Work) {
-        if is_quick && self.starting.get() == 0 && self.has_time() {
-            // A task is polled again when it starts, and so learns its real waker.
-            if self.step(&mut task, Waker::noop()).is_pending() {
-                self.spawn(task);
-            }
-            return;
+        if !(is_quick && self.starting.get() == 0 && self.has_time()) {
+            return self.spawn_starting(self.pace(task));
         }
-        self.starting.update(|count| count + 1);
-        let (turns, paced) = (self.clone(), self.pace(task));
-        self.host.spawn(async move {
-            turns.starting.update(|count| count - 1);
-            paced.await;
-        });
+        // A task is polled again when it starts, and so learns its real waker.
+        if self.step(&mut task, Waker::noop()).is_pending() {
+            self.spawn(task);
+        }
     }
 
     pub fn start_in_turn(self: &Rc<Self>, from: Address, work: Work, awaited_for: Duration) {
-        if self.rotation.borrow().is_empty() && self.may_start() {
-            return self.start(work);
+        let waiting = Waiting { work, since: self.host.now(), awaited_for };
+        match self.starting.get() {
+            0 if !self.is_clear() => return self.line_up(from, waiting),
+            0 if waiting.work.is_quick => return self.start(waiting.work),
+            _ => {}
         }
+        // Whether there is time for it shows once the earlier ones have run.
+        let turns = self.clone();
+        self.spawn_starting(async move {
+            match turns.is_clear() {
+                true => turns.pace(waiting.work.task).await,
+                false => turns.line_up(from, waiting),
+            }
+        });
+    }
+
+    fn spawn_starting(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        self.starting.update(|count| count + 1);
+        let turns = self.clone();
+        self.host.spawn(async move {
+            turns.starting.update(|count| count - 1);
+            task.await;
+        });
+    }
+
+    fn line_up(self: &Rc<Self>, from: Address, waiting: Waiting) {
         let mut lines = self.lines.borrow_mut();
         let line = lines.entry(from).or_insert_with(|| {
             self.rotation.borrow_mut().push_back(from);
             VecDeque::new()
         });
-        line.push_back(Waiting { work, since: self.host.now(), awaited_for });
+        line.push_back(waiting);
         self.drain_soon();
     }
 
@@ -124,6 +141,10 @@ impl Turns {
 
     fn has_time(&self) -> bool {
         self.spent.get() < SLICE && self.deferred.borrow().is_empty()
+    }
+
+    fn is_clear(&self) -> bool {
+        self.has_time() && self.rotation.borrow().is_empty()
     }
 
     fn may_start(&self) -> bool {
