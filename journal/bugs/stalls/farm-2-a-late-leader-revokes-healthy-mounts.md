@@ -9,7 +9,7 @@ After 320 ms each question was also repeated through a relay, which doubled the 
 
 **Fix** (`shard/src/leader/revocations.rs`).
 
-- Silence is timed in steps of 100 ms, and a step counts for at most 125 ms however late it ends (`Host::listen_for`). So the leader's thread has taken five turns at its sockets before it gives up. The repeat through a relay uses the same clock.
+- Silence is timed by a clock that stands still while the leader's thread is stalled (`Rpc::listen_for`). The repeat through a relay uses the same clock.
 - A mount has at most 64 refreshes and purges to answer at once. The rest wait at the leader, untimed. Recalls go in batches, and wait for none of them.
 - If eight mounts are late together, each gets 2 s, unless the council finds its node silent or its connection is refused.
 - The 3 s for which a mount may work on a recall leave the leader's stalls out too.
