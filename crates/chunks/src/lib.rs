@@ -38,7 +38,7 @@ use crate::{
     fetch::Fetcher,
     links::Route,
     peers::Peers,
-    prefetch::Prefetch,
+    prefetch::{PIECE, Prefetch},
     write::Writer,
 };
 
@@ -98,7 +98,7 @@ impl Chunks {
             cache: Cache::new(config.memory_bytes),
             disk_cache: DiskCache::new(rpc.host().clone(), &config),
             prefetching: Gate::new(PREFETCH_MAX),
-            prefetch: Prefetch::new(&config, atlas),
+            prefetch: Prefetch::new(rpc.host().clone(), &config, atlas),
         });
         let keeper = parts.clone();
         rpc.host().spawn(async move {
@@ -120,6 +120,7 @@ impl Chunks {
         ino: Ino,
         parts: Vec<Bytes>,
     ) -> Result<ChunkRef, Errno> {
+        let _saving = self.0.prefetch.saving();
         self.0.writer.put(session, ino, &parts, false).await
     }
 
@@ -130,6 +131,7 @@ impl Chunks {
         ino: Ino,
         parts: Vec<Bytes>,
     ) -> Result<ChunkRef, Errno> {
+        let _saving = self.0.prefetch.saving();
         match self.0.writer.put(session, ino, &parts, false).await {
             Err(Errno::NOSPC) => self.0.writer.put(session, ino, &parts, true).await,
             outcome => outcome,
@@ -227,6 +229,14 @@ impl Chunks {
         true
     }
 
+    /// The same for all of a chunk that a reader is about to want parts of. It comes in short pieces, so that the
+    /// reader waits only for the one that it needs.
+    pub fn prefetch_in_pieces(&self, chunk: ChunkRef) {
+        for offset in (0..chunk.len).step_by(PIECE) {
+            self.prefetch(chunk, offset, (chunk.len - offset).min(PIECE as u32));
+        }
+    }
+
     /// Says that a reader has missed near the chunk, which makes it worth prefetching.
     pub fn suggest(&self, chunk: ChunkRef, nearness: Nearness) {
         self.0.prefetch.suggest(chunk, nearness, self.0.host.now());
@@ -235,6 +245,11 @@ impl Chunks {
     /// A reader is opening the file that starts with this chunk. True if prefetch has spared it a first miss.
     pub fn note_open(&self, chunk: ChunkRef) -> bool {
         self.0.prefetch.opened(chunk)
+    }
+
+    /// About how large the files are that programs are reading from, and how much the kernel could keep.
+    pub fn note_working_set(&self, bytes: u64, kernel_room: u64) {
+        self.0.prefetch.note_working_set(bytes, kernel_room, self.0.disk_cache.room());
     }
 
     /// Whether the kernel has been given the chunk's start.
@@ -278,6 +293,7 @@ impl Parts {
         if self.disk_cache.is_thorough() {
             self.disk_cache.await_room().await;
         }
+        self.prefetch.share.borrow_mut().fetched(run.blocks.span().len());
         self.keep(&run, self.fetch(run.blocks, &Route::default()).await, ahead);
     }
 

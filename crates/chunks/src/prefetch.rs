@@ -8,6 +8,7 @@
 
 mod candidates;
 mod credit;
+mod fit;
 mod throttle;
 
 use std::{
@@ -18,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Gate, Map, Permit, Signal, Time, race};
+use baton_host::{Gate, Host, Map, Permit, Signal, Time, race};
 use baton_wire::{
     block::{BLOCK, Blocks},
     fs::ChunkRef,
@@ -26,10 +27,12 @@ use baton_wire::{
 use bytes::Bytes;
 pub use candidates::Nearness;
 use futures::future::join3;
+pub use throttle::PIECE;
 
 use self::{
     candidates::{CANDIDATES_MAX, Candidate, Candidates},
-    credit::{Credit, worth_of},
+    credit::{Credit, Share, worth_of},
+    fit::Fit,
     throttle::Throttle,
 };
 use crate::{Config, Parts, atlas::Atlas, block_set::BlockSet, cache::Run, links::Route};
@@ -38,8 +41,7 @@ use crate::{Config, Parts, atlas::Atlas, block_set::BlockSet, cache::Run, links:
 const PAUSE: Duration = Duration::from_millis(10);
 /// A reader that waits this long for a store leaves the mount's thread with time to spare.
 const DISTANT: Duration = Duration::from_millis(1);
-/// How many blocks are fetched at a time (256 KiB).
-const PIECE_BLOCKS: u32 = 8;
+const PIECE_BLOCKS: u32 = (PIECE / BLOCK) as u32;
 /// The share of the memory cache's size that may be waiting for a pause.
 const STAGED_DIVISOR: u64 = 8;
 /// How many pieces or introductions the kernel is given before a break, in which requests get a turn.
@@ -81,8 +83,8 @@ struct Given {
     was_lost: bool,
     /// They were fetched before any reader had come for the chunk, and none has come since.
     is_guess: bool,
-    /// What that guess has earned.
-    earned: usize,
+    /// What that guess has earned, once a reader has come.
+    earned: Option<usize>,
 }
 
 /// A piece for the kernel. Readers find it in the memory cache meanwhile.
@@ -95,12 +97,26 @@ struct Staged {
     _room: Permit,
 }
 
+/// A chunk is on its way to the stores. Whoever waits for that makes no call, but is not pausing.
+pub struct Saving<'a>(&'a Prefetch);
+
+impl Drop for Saving<'_> {
+    fn drop(&mut self) {
+        self.0.saves.update(|saves| saves - 1);
+        self.0.used_at.set(self.0.host.now());
+        self.0.changed.notify();
+    }
+}
+
 pub struct Prefetch {
+    host: Host,
     is_on: bool,
     candidates: RefCell<Candidates>,
     delayed: RefCell<Vec<Candidate>>,
     pub throttle: RefCell<Throttle>,
+    fit: RefCell<Fit>,
     credit: RefCell<Credit>,
+    pub share: RefCell<Share>,
     atlas: Atlas,
     given: RefCell<Map<ChunkRef, Given>>,
     staged: RefCell<VecDeque<Staged>>,
@@ -108,28 +124,38 @@ pub struct Prefetch {
     lending: Gate,
     /// How many loads are under way for readers.
     demand: Cell<usize>,
+    saves: Cell<usize>,
     pub used_at: Cell<Time>,
     changed: Signal,
 }
 
 impl Prefetch {
-    pub fn new(config: &Config, atlas: Atlas) -> Self {
+    pub fn new(host: Host, config: &Config, atlas: Atlas) -> Self {
         let (candidates, delayed, given, staged, demand, used_at, changed) = Default::default();
         Self {
             is_on: config.memory_bytes > 0 && config.prefetch_bytes_per_second > 0,
             throttle: Throttle::new(config.prefetch_bytes_per_second).into(),
             staging: Gate::new(config.memory_bytes.div_ceil(STAGED_DIVISOR)),
             lending: Gate::new(config.memory_bytes.div_ceil(LENT_DIVISOR)),
+            fit: RefCell::default(),
             credit: RefCell::default(),
+            share: RefCell::default(),
+            host,
             atlas,
             candidates,
             delayed,
             given,
             staged,
             demand,
+            saves: Cell::default(),
             used_at,
             changed,
         }
+    }
+
+    pub fn saving(&self) -> Saving<'_> {
+        self.saves.update(|saves| saves + 1);
+        Saving(self)
     }
 
     /// A load for a reader begins, which [`Self::end_demand`] must follow.
@@ -152,10 +178,15 @@ impl Prefetch {
             given.was_lost |= were_lost;
             given.is_guess = false;
             if were_lost {
-                self.credit.borrow_mut().spend(std::mem::take(&mut given.earned));
+                let earned = given.earned.take();
+                self.fit.borrow_mut().lost(earned.is_some(), now);
+                self.spend(earned.unwrap_or(0));
             }
         }
-        self.credit.borrow_mut().missed(blocks.span().len(), were_lost, now);
+        if self.fits() {
+            let wait = self.throttle.borrow().round_trip();
+            self.credit.borrow_mut().missed(blocks.span().len(), wait, were_lost, now);
+        }
         self.suggest(blocks.chunk, Nearness::Chunk, now);
     }
 
@@ -163,17 +194,47 @@ impl Prefetch {
     /// first, and the chunk was guessed. Should the kernel turn out to have lost it, the earnings are taken back.
     pub fn opened(&self, chunk: ChunkRef) -> bool {
         let mut all = self.given.borrow_mut();
-        let Some(given) = all.get_mut(&chunk).filter(|it| it.is_guess) else { return false };
-        (given.is_guess, given.earned) = (false, worth_of(self.throttle.borrow().round_trip()));
-        self.credit.borrow_mut().earn(given.earned);
+        let guess = all.get_mut(&chunk).filter(|it| it.is_guess);
+        self.share.borrow_mut().opened(guess.as_ref().map_or(0, |_| chunk.len as usize));
+        let Some(given) = guess else { return false };
+        let earned = if self.fits() { worth_of(self.throttle.borrow().round_trip()) } else { 0 };
+        (given.is_guess, given.earned) = (false, Some(earned));
+        self.credit.borrow_mut().earn(earned);
+        self.fit.borrow_mut().opened_guess();
         self.changed.notify();
         true
+    }
+
+    pub fn note_working_set(&self, bytes: u64, kernel_room: u64, disk_room: u64) {
+        let mut fit = self.fit.borrow_mut();
+        (fit.set_bytes, fit.kernel_room, fit.disk_room) = (bytes, kernel_room, disk_room);
+        self.changed.notify();
+    }
+
+    /// Whether the set can be kept whole, and fetched at once. A larger one would take longer to pay than a job lasts.
+    fn fits(&self) -> bool {
+        let fit = self.fit.borrow();
+        fit.set_bytes <= self.throttle.borrow().burst_bytes()
+            && (fit.fits_kernel(self.host.now()) || fit.fits_disk())
+    }
+
+    /// Whether a guess would probably be gone from the kernel before its reader came, or is surer to last on the disk.
+    fn shuns_kernel(&self) -> bool {
+        let (fit, now) = (self.fit.borrow(), self.host.now());
+        fit.is_losing(now) || !fit.fits_kernel(now) && self.fits()
+    }
+
+    fn spend(&self, bytes: usize) {
+        if self.fits() {
+            self.credit.borrow_mut().spend(bytes);
+        }
     }
 
     /// A reader is getting these bytes, which leaves the whole blocks among them with the kernel.
     pub fn served(&self, chunk: ChunkRef, bytes: &Range<u32>) {
         let (all, first) = (Blocks::all(chunk), bytes.start.div_ceil(BLOCK as u32));
         let end = if bytes.end == chunk.len { all.end } else { bytes.end / BLOCK as u32 };
+        self.share.borrow_mut().read(bytes.len());
         if self.is_on && first < end {
             self.note_given(Blocks { chunk, first, end }, false);
         }
@@ -182,7 +243,7 @@ impl Prefetch {
     pub fn suggest(&self, chunk: ChunkRef, nearness: Nearness, now: Time) {
         let (all, given) = (Blocks::all(chunk), self.given(chunk));
         if self.is_on && all.is_valid() && (given.was_lost || !given.blocks.contains(all)) {
-            if nearness == Nearness::Successor {
+            if nearness == Nearness::Successor && self.fits() {
                 self.credit.borrow_mut().earn(all.span().len());
             }
             self.candidates.borrow_mut().add(Candidate::new(chunk, nearness, now));
@@ -208,27 +269,31 @@ impl Prefetch {
     }
 
     fn mounts(&self) -> usize {
-        self.atlas.with(|map| map.sessions.len())
+        std::env::var("X_MOUNTS")
+            .map_or(self.atlas.with(|map| map.sessions.len()), |it| it.parse().unwrap())
     }
 
     /// When programs will have paused, unless they call again.
     fn pause_at(&self) -> Option<Time> {
-        (self.demand.get() == 0).then(|| self.used_at.get() + PAUSE)
+        (self.demand.get() + self.saves.get() == 0).then(|| self.used_at.get() + PAUSE)
     }
 
     /// When the next chunk may be begun. One that has been is finished, or it would keep a successor waiting.
     fn next_chunk_at(&self) -> Option<Time> {
-        let is_paid_for =
-            self.credit.borrow().is_left(self.mounts()) || self.candidates.borrow().has_successor();
-        self.turn_at().filter(|_| is_paid_for)
+        let is_paid_for = match self.fits() {
+            true => self.credit.borrow().is_left(self.mounts()),
+            false => self.share.borrow().is_left(),
+        };
+        self.turn_at().filter(|_| is_paid_for || self.candidates.borrow().has_successor())
     }
 
     /// When the next piece may be asked for. Several readers at once can use the whole link themselves.
     fn turn_at(&self) -> Option<Time> {
         let throttle = self.throttle.borrow();
-        let is_waiting = self.demand.get() == 1 && throttle.round_trip() >= DISTANT;
-        let opens_at = throttle.opens_at()?;
-        Some(opens_at.max(if is_waiting { throttle.crowded_until } else { self.pause_at()? }))
+        match self.demand.get() == 1 && throttle.round_trip() >= DISTANT {
+            true => throttle.opens_beside_reader_at(),
+            false => Some(throttle.opens_at()?.max(self.pause_at()?)),
+        }
     }
 }
 
@@ -249,7 +314,9 @@ impl Parts {
             self.await_time(Prefetch::next_chunk_at).await;
             let Some(best) = candidates.borrow_mut().take_best(self.host.now()) else { continue };
             let chunk = best.chunk;
-            let shuns_kernel = self.prefetch.given(chunk).was_lost || self.disk_cache.is_thorough();
+            let shuns_kernel = self.prefetch.given(chunk).was_lost
+                || self.disk_cache.is_thorough()
+                || self.prefetch.shuns_kernel() && !best.is_successor();
             let may_wait = best.delays < DELAYS_MAX && delayed.borrow().len() < CANDIDATES_MAX;
             match recipient.destination(chunk) {
                 Some(Destination::KernelOnceIntroduced) if may_wait && !shuns_kernel => {
@@ -324,20 +391,22 @@ impl Parts {
         let mut rest = 0..Blocks::all(chunk).end;
         while rest.clone().any(lacks) {
             self.disk_cache.await_room().await;
-            let room = self.prefetch.staging.enter(u64::from(PIECE_BLOCKS) * BLOCK as u64).await;
+            let room = self.prefetch.staging.enter(PIECE as u64).await;
             self.await_time(Prefetch::turn_at).await;
             let Some(first) = rest.find(|block| lacks(*block)) else { return };
             let limit = rest.end.min(first + PIECE_BLOCKS);
             rest.start = (first..limit).find(|block| !lacks(*block)).unwrap_or(limit);
             let run = self.cache.begin(Blocks { chunk, first, end: rest.start });
             self.prefetch.throttle.borrow_mut().begin(run.blocks.span().len(), self.host.now());
-            self.prefetch.credit.borrow_mut().spend(run.blocks.span().len());
+            self.prefetch.spend(run.blocks.span().len());
+            self.prefetch.share.borrow_mut().fetched(run.blocks.span().len());
             self.host.spawn(self.clone().fetch_piece(run, destination, room));
         }
     }
 
     async fn fetch_piece(self: Rc<Self>, run: Rc<Run>, destination: Destination, room: Permit) {
-        let route = Route::default();
+        let (route, bytes) =
+            (Route { is_guess: true, ..Route::default() }, run.blocks.span().len());
         let image = match self.disk_cache.read(run.blocks).await {
             Some(image) => Ok(image),
             None => self.fetch(run.blocks, &route).await,
@@ -350,7 +419,7 @@ impl Parts {
         } else {
             self.keep(&run, image, true);
         }
-        self.prefetch.throttle.borrow_mut().end();
+        self.prefetch.throttle.borrow_mut().end(bytes);
         self.prefetch.changed.notify();
     }
 

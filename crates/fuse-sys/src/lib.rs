@@ -16,6 +16,7 @@ pub mod guard;
 pub mod init;
 pub mod inodes;
 pub mod look;
+pub mod memory;
 pub mod mount;
 pub mod nfsd;
 pub mod nudge;

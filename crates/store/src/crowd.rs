@@ -10,9 +10,10 @@ use std::{cell::RefCell, collections::VecDeque, time::Duration};
 use baton_host::{Map, Time};
 use baton_wire::{ChunkId, NodeId, block::Blocks, store::COPIES};
 
-/// How many nodes get the same small piece from this store before any is sent elsewhere. For such a
-/// piece, the trip to a peer costs more than the bytes do.
+/// A reader of a small piece is sent elsewhere only if so many have asked for it within this time. For such a piece,
+/// the trip to a peer costs more than the bytes do, and the connection is probably new. Fewer take under 10 MB/s.
 const SERVED_MAX: usize = 8;
+const SERVED_WITHIN: Duration = Duration::from_millis(250);
 const BORROWERS_MAX: u8 = 2;
 /// How long a reader is taken to have what it read.
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
@@ -25,6 +26,7 @@ type Key = (ChunkId, u32);
 
 struct Read {
     reader: NodeId,
+    at: Time,
     first: u32,
     end: u32,
     borrowers: u8,
@@ -51,13 +53,15 @@ impl Crowds {
         }
         // A file's writer holds a copy of all its chunks, and has already sent each of them twice.
         let served = if blocks.is_bulk() && nodes > SERVED_MAX * COPIES { 1 } else { SERVED_MAX };
-        let is_crowded = crowd.iter().filter(|read| covers(read)).nth(served - 1).is_some();
+        let is_recent = |read: &&Read| blocks.is_bulk() || now - read.at <= SERVED_WITHIN;
+        let recent = crowd.iter().rev().take_while(is_recent);
+        let is_crowded = recent.filter(|read| covers(read)).nth(served - 1).is_some();
         let lender = crowd.iter_mut().find(|read| covers(read) && read.borrowers < BORROWERS_MAX);
         let peer = lender.filter(|_| is_crowded).map(|lender| {
             lender.borrowers += 1;
             lender.reader
         });
-        crowd.push_back(Read { reader, first, end, borrowers: 0 });
+        crowd.push_back(Read { reader, at: now, first, end, borrowers: 0 });
         self.times.borrow_mut().push_back((now, key));
         peer
     }

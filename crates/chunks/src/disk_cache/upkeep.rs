@@ -59,6 +59,10 @@ impl DiskCache {
             let turn = self.turn.enter(1).await;
             let (space, batch) = (self.make_room().await, self.take_batch());
             self.is_usable.set(space.is_some());
+            let cached = self.index.borrow().bytes();
+            let room =
+                |space: Space| (cached + space.free).saturating_sub(headroom(space, space.free));
+            self.room.set(space.map_or(0, room).min(self.capacity));
             if let Some(space) = space {
                 self.in_hand.replace(batch.iter().map(|(blocks, _)| *blocks).collect());
                 self.write(batch, space).await;

@@ -34,6 +34,10 @@ impl Candidate {
         Self { chunk, weight: nearness as u32, noted_at: now, delays: 0 }
     }
 
+    pub fn is_successor(&self) -> bool {
+        self.weight >= Nearness::Successor as u32
+    }
+
     /// The bytes to fetch for each miss that it is expected to save.
     fn rank(&self) -> (u32, ChunkRef) {
         (self.chunk.len / self.weight, self.chunk)
@@ -62,8 +66,7 @@ impl Candidates {
     }
 
     pub fn has_successor(&self) -> bool {
-        let best = self.order.first().map(|(_, chunk)| self.all[chunk].weight);
-        best.is_some_and(|weight| weight >= Nearness::Successor as u32)
+        self.order.first().is_some_and(|(_, chunk)| self.all[chunk].is_successor())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,30 +1,34 @@
-//! How much prefetch may fetch: what readers' misses and its own right guesses have earned, and an advance that all mounts share.
+//! How much prefetch may fetch.
 //!
-//! A farm starts a job on all its nodes at once, so whatever each may fetch unearned is multiplied by their
-//! number. See journal/decisions/speed/prefetch-earns-its-bytes.md.
+//! A set that fits the caches crosses the network once, so readers' waits soon pay for all of it. Any other would be
+//! fetched over and over, so guesses get only a share of the bytes that are read.
+//! See journal/decisions/speed/prefetch-by-the-size-of-the-set.md.
 
 use std::time::Duration;
 
 use baton_host::Time;
 
 const EARNED_PER_BYTE_MISSED: usize = 4;
-/// A wait that a reader has been spared is worth what 10 Gbit/s carry in that time, up to a limit. So guessing goes on
-/// while it saves more of programs' time than it takes of a link's.
-const EARNED_PER_SECOND_SAVED: f64 = 1.25e9;
+/// A reader's wait is worth what 10 Gbit/s carry in that time, up to a limit. So a set that fits takes no more of a
+/// link's time than it would have taken of programs'.
+const EARNED_PER_SECOND_WAITED: f64 = 1.25e9;
 const EARNED_PER_WAIT_MAX: usize = 4 << 20;
-/// It lets a few nodes take a new job's files at once. Hundreds get next to nothing from it.
+/// It lets a few nodes take a new job's files at once. Hundreds start a job together, and get next to nothing from it.
 const ADVANCE_FOR_ALL: u64 = 16 << 30;
 const ADVANCE_MAX: u64 = 4 << 30;
 /// The most earnings that are saved up.
 const SAVED_MAX: i64 = 1 << 30;
 /// After this long with no miss, the last job is over or has all that it reads, and its debt is forgiven.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
+/// How far a [`Share`] remembers a surplus or a debt.
+const SHARE_MAX: i64 = 32 << 20;
 
-/// The bytes that it earns to spare a reader this wait.
+/// The bytes that this wait earns, whether a reader has had it or been spared it.
 pub fn worth_of(wait: Duration) -> usize {
-    EARNED_PER_WAIT_MAX.min((wait.as_secs_f64() * EARNED_PER_SECOND_SAVED) as usize)
+    EARNED_PER_WAIT_MAX.min((wait.as_secs_f64() * EARNED_PER_SECOND_WAITED) as usize)
 }
 
+/// For a set that fits.
 #[derive(Default)]
 pub struct Credit {
     /// Below zero, the advance is being used.
@@ -33,14 +37,13 @@ pub struct Credit {
 }
 
 impl Credit {
-    /// A reader has had to wait for these bytes. They earn nothing if it had been given them before: the set does
-    /// not fit, and more guesses would only push others out.
-    pub fn missed(&mut self, bytes: usize, were_lost: bool, now: Time) {
+    /// A reader has had to wait for these bytes. They earn nothing if it had been given them before.
+    pub fn missed(&mut self, bytes: usize, wait: Duration, were_lost: bool, now: Time) {
         if now - std::mem::replace(&mut self.missed_at, now) >= FORGIVEN_AFTER {
             self.balance = self.balance.max(0);
         }
         if !were_lost {
-            self.earn(bytes * EARNED_PER_BYTE_MISSED);
+            self.earn(worth_of(wait).max(bytes * EARNED_PER_BYTE_MISSED));
         }
     }
 
@@ -56,6 +59,44 @@ impl Credit {
         self.balance
             .saturating_add_unsigned(ADVANCE_MAX.min(ADVANCE_FOR_ALL / mounts.max(1) as u64))
             > 0
+    }
+}
+
+/// For any set: guesses may go on while under three bytes have lately been fetched, for any reason, for each two read.
+#[derive(Default)]
+pub struct Share {
+    balance: i64,
+    /// What has been read since a file was last opened, and the running mean of that where it was anything.
+    since_open: usize,
+    per_open: usize,
+}
+
+impl Share {
+    pub fn read(&mut self, bytes: usize) {
+        self.since_open = self.since_open.saturating_add(bytes);
+        self.earn(bytes);
+    }
+
+    /// A file is being opened, of which the kernel has so many bytes on a guess. Hits there cannot be seen, so the
+    /// reader is taken to read as much as others have.
+    pub fn opened(&mut self, guessed: usize) {
+        let latest = std::mem::take(&mut self.since_open);
+        if latest > 0 {
+            self.per_open = self.per_open - self.per_open / 8 + latest / 8;
+        }
+        self.earn(guessed.min(self.per_open));
+    }
+
+    pub fn fetched(&mut self, bytes: usize) {
+        self.balance = (self.balance - bytes as i64).max(-SHARE_MAX);
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.balance > 0
+    }
+
+    fn earn(&mut self, read: usize) {
+        self.balance = SHARE_MAX.min(self.balance + read as i64 * 3 / 2);
     }
 }
 
@@ -82,7 +123,7 @@ mod tests {
         drain(&mut credit, 512);
         for second in 1..600 {
             let (were_lost, now) = (second % 2 == 0, Time(0) + Duration::from_secs(second));
-            credit.missed(MIB, were_lost, now);
+            credit.missed(MIB, Duration::from_millis(3), were_lost, now);
             assert_eq!(drain(&mut credit, 512), if were_lost { 0 } else { 4 });
         }
     }
@@ -91,7 +132,21 @@ mod tests {
     fn the_next_job_gets_the_advance_again() {
         let mut credit = Credit::default();
         drain(&mut credit, 512);
-        credit.missed(MIB, false, Time(0) + FORGIVEN_AFTER);
+        credit.missed(MIB, Duration::from_millis(3), false, Time(0) + FORGIVEN_AFTER);
         assert_eq!(drain(&mut credit, 512), 32 + 4);
+    }
+
+    #[test]
+    fn a_right_guess_earns_a_share_of_what_readers_take_from_a_file() {
+        for (read, earned) in [(MIB / 16, 0..MIB / 8), (MIB, MIB..2 * MIB)] {
+            let mut share = Share::default();
+            for _ in 0..32 {
+                share.read(read);
+                share.opened(0);
+            }
+            share.balance = 0;
+            share.opened(MIB);
+            assert!(earned.contains(&(share.balance as usize)), "{}", share.balance);
+        }
     }
 }

@@ -7,10 +7,18 @@ use baton_host::Time;
 /// The bucket holds this long a share of the budget. So a new working set can come all at once, if there
 /// is [credit](super::credit) for it.
 const BURST: Duration = Duration::from_secs(512);
-/// The most pieces in flight.
+/// The most that is fetched at a time, and the least that a piece counts as.
+pub const PIECE: usize = 256 << 10;
+const PIECE_MIN: usize = 64 << 10;
+/// The most whole pieces in flight.
 const WINDOW_MAX: f32 = 8.0;
+/// Beside a reader's fetch, whose answer would wait while those before it are decrypted and verified.
+const WINDOW_BESIDE_READER: f32 = 2.0;
 /// A fetch has queued if it takes this much longer than twice the quickest.
 const QUEUEING: Duration = Duration::from_millis(2);
+/// The window closes once so many in a row have. A queue on our way delays every fetch, as LEDBAT's filter assumes.
+/// One that is late alone has met a distant or busy store, and among hundreds there always are some.
+const LATE_IN_A_ROW: u32 = 3;
 /// A new connection takes so many round trips more: two for its handshakes, and five for a piece in TCP's slow start.
 /// Among hundreds of stores most are new at a job's start, and that must not pass for a queue.
 const COLD_ROUND_TRIPS: u32 = 7;
@@ -26,11 +34,12 @@ pub struct Throttle {
     bytes_per_second: u64,
     bucket_full_at: Time,
     window: f32,
-    in_flight: u32,
+    in_flight: usize,
+    late_in_a_row: u32,
     /// The pieces that were in flight then have been answered for already.
     halved_at: Time,
     rests_until: Time,
-    pub crowded_until: Time,
+    crowded_until: Time,
     quickest: Option<(Duration, Time)>,
 }
 
@@ -43,6 +52,7 @@ impl Throttle {
             bucket_full_at,
             window,
             in_flight,
+            late_in_a_row: 0,
             halved_at,
             rests_until,
             crowded_until: Time::default(),
@@ -55,20 +65,34 @@ impl Throttle {
         self.quickest.map_or(Duration::ZERO, |(took, _)| took)
     }
 
+    /// The most that can be fetched at once.
+    pub fn burst_bytes(&self) -> u64 {
+        self.bytes_per_second.saturating_mul(BURST.as_secs())
+    }
+
     /// When the next piece may start, or `None` if one must end first.
     pub fn opens_at(&self) -> Option<Time> {
-        (self.in_flight < self.window as u32)
+        self.opens_within(self.window)
+    }
+
+    /// The same while a reader waits for a fetch.
+    pub fn opens_beside_reader_at(&self) -> Option<Time> {
+        Some(self.opens_within(self.window.min(WINDOW_BESIDE_READER))?.max(self.crowded_until))
+    }
+
+    fn opens_within(&self, window: f32) -> Option<Time> {
+        (self.in_flight + PIECE <= (window * PIECE as f32) as usize)
             .then(|| self.rests_until.max(self.bucket_full_at - BURST))
     }
 
     pub fn begin(&mut self, bytes: usize, now: Time) {
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
         self.bucket_full_at = self.bucket_full_at.max(now) + cost;
-        self.in_flight += 1;
+        self.in_flight += bytes.clamp(PIECE_MIN, PIECE);
     }
 
-    pub fn end(&mut self) {
-        self.in_flight -= 1;
+    pub fn end(&mut self, bytes: usize) {
+        self.in_flight -= bytes.clamp(PIECE_MIN, PIECE);
     }
 
     /// A fetch from another node, a reader's or our own, has just ended. Unless it `was_warm`, it may have needed a new connection.
@@ -79,12 +103,26 @@ impl Throttle {
         }
         let round_trips = if was_warm { 2 } else { 2 + COLD_ROUND_TRIPS };
         let late = took.saturating_sub(self.round_trip() * round_trips + QUEUEING);
+        if std::env::var("X_LOG").is_ok() {
+            tracing::info!(
+                "XT {} {} {} {}",
+                took.as_micros(),
+                self.round_trip().as_micros(),
+                self.window,
+                self.in_flight
+            );
+        }
         if late.is_zero() {
+            self.late_in_a_row = 0;
             self.window = WINDOW_MAX.min(self.window + 1.0 / self.window);
             return;
         }
         self.crowded_until = now + CROWDED_FOR;
-        if asked >= self.halved_at {
+        self.late_in_a_row = self.late_in_a_row.saturating_add(1);
+        if self.late_in_a_row
+            >= std::env::var("X_LATE").map_or(LATE_IN_A_ROW, |it| it.parse().unwrap())
+            && asked >= self.halved_at
+        {
             if self.window <= 1.0 {
                 self.rests_until = now + REST_MAX.min(late * REST_FACTOR);
             }
@@ -104,11 +142,13 @@ mod tests {
         {
             let (mut throttle, round_trip) = (Throttle::new(1 << 20), Duration::from_millis(3));
             throttle.measured(Time(0), Time(0) + round_trip, true);
-            throttle.measured(Time(0), Time(0) + round_trip * round_trips, was_warm);
-            assert_eq!(
-                (throttle.window < 2.0, throttle.crowded_until > Time(0)),
-                (has_queued, has_queued)
-            );
+            for fetches in 1..=LATE_IN_A_ROW {
+                throttle.measured(Time(0), Time(0) + round_trip * round_trips, was_warm);
+                assert_eq!(
+                    (throttle.window < 2.0, throttle.crowded_until > Time(0)),
+                    (has_queued && fetches == LATE_IN_A_ROW, has_queued)
+                );
+            }
         }
     }
 }

@@ -24,8 +24,19 @@ impl Filesystem {
                 && let Some(dir) = self.caches.take_popularity(ino)
             {
                 let filesystem = self.clone();
-                self.host().spawn(async move { filesystem.refetch(ino, dir).await });
+                self.refetching.borrow_mut().insert(ino);
+                self.host().spawn(async move {
+                    filesystem.refetch(ino, dir).await;
+                    filesystem.refetching.borrow_mut().remove(&ino);
+                });
             }
+        }
+    }
+
+    /// A reader that comes before that would miss the file's tiles one after another.
+    pub(super) fn hasten_refetch(&self, ino: Ino) {
+        if self.refetching.borrow().contains(&ino) && self.client.fetch_file_now(ino) {
+            self.refetching.borrow_mut().remove(&ino);
         }
     }
 

@@ -3,7 +3,10 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use baton_chunks::{Config, Nearness};
-use baton_wire::{NodeId, store::ReadBlocks};
+use baton_wire::{
+    Call, NodeId,
+    store::{BorrowBlocks, ReadBlocks},
+};
 use baton_world::{Verdict, Weather};
 
 use crate::farm::*;
@@ -266,4 +269,110 @@ fn a_crowd_that_prefetches_a_chunk_gets_it_mostly_from_itself() {
     assert!(mounts.iter().all(|mount| mount.kernel.blocks.get() == 8));
     // Each holder serves eight, and the two that it sends to each of them: those had not heard of a crowd.
     assert!(from_stores.get() <= 3 * 24, "{}", from_stores.get());
+}
+
+/// Reads a tile of each texture, with a pause after every fourth.
+fn read_in_tasks(farm: &Farm, mount: &Mount, textures: &[Written], tile: usize) {
+    for task in textures.chunks(4) {
+        read_tiles(farm, mount, task, tile);
+        farm.world.run_for(secs(1));
+    }
+}
+
+#[test]
+fn in_a_large_farm_the_first_waits_pay_for_all_of_a_set_that_fits() {
+    let (farm, mount, written, received) = textures_in_a_large_farm(60, ms(3));
+    mount.chunks.note_working_set(60 << 20, 1 << 30);
+    read_in_tasks(&farm, &mount, &written[40..], 5);
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    farm.world.run_for(secs(1));
+    assert!((60 * MIB..61 * MIB).contains(&received.get()), "{}", received.get());
+}
+
+#[test]
+fn a_set_that_outgrows_the_caches_or_the_burst_costs_under_two_bytes_for_each_one_read() {
+    for (set, room) in [(2 << 30, 1 << 30), (60 << 30, 1 << 40)] {
+        let (farm, _, written, received) = textures(100, ms(3));
+        let mount = farm.mount_with(NodeId(4), Config { disk_bytes: 0, ..Config::default() });
+        mount.kernel.takes.set(true);
+        mount.chunks.note_working_set(set, room);
+        written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+        read_in_tasks(&farm, &mount, &written, 5);
+        assert!(mount.kernel.blocks.get() > 0 && received.get() < 200 * TILE, "{}", received.get());
+    }
+}
+
+#[test]
+fn a_set_that_fits_only_the_disk_goes_there() {
+    let (farm, mount, written, _) = textures_in_a_large_farm(3, ms(3));
+    mount.chunks.note_working_set(3 << 20, 1 << 20);
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    farm.world.run_for(secs(3));
+    assert_eq!((mount.kernel.blocks.get(), farm.used(READER.0) / MIB), (0, 3));
+}
+
+#[test]
+fn a_kernel_that_loses_guesses_gets_no_more_until_that_has_stopped() {
+    let (farm, mount, written, _) = textures(20, ms(3));
+    mount.kernel.takes.set(true);
+    let guess = |textures: &[Written]| {
+        mount.kernel.blocks.set(0);
+        textures.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+        farm.world.run_for(secs(1));
+        mount.kernel.blocks.get() / 32
+    };
+    assert_eq!(guess(&written[..12]), 12);
+    for texture in written[..12].chunks(1) {
+        assert!(mount.chunks.note_open(texture[0].0));
+        read_tiles(&farm, &mount, texture, 5);
+    }
+    assert_eq!(guess(&written[12..16]), 0);
+    farm.world.run_for(secs(60));
+    assert_eq!(guess(&written[16..]), 4);
+}
+
+#[test]
+fn one_distant_store_in_six_does_not_stop_prefetch() {
+    let farm = Farm::new(1, 7, &[[0, 1, 2], [4, 5, 6]]);
+    let written = farm.mount(HEAD).write(400, 256 * KIB);
+    let mount = farm.mount_with(READER, Config::default());
+    mount.kernel.takes.set(true);
+    farm.world.set_weather(Weather { delay: ms(1)..ms(1) * 5 / 4, ..Weather::default() });
+    farm.world.set_filter(|envelope| match envelope.from.node {
+        NodeId(5) => Verdict::Delay(ms(7)),
+        _ => Verdict::Pass,
+    });
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    let began = farm.world.now();
+    while mount.kernel.blocks.get() < 400 * 8 {
+        farm.world.run_for(ms(10));
+    }
+    assert!(farm.world.now() - began < ms(300), "{:?}", farm.world.now() - began);
+}
+
+#[test]
+fn a_writers_wait_for_the_stores_is_no_pause() {
+    let (farm, mount, written, _) = textures(1, ms(40));
+    mount.kernel.takes.set(true);
+    mount.chunks.note_use();
+    mount.chunks.suggest(written[0].0, Nearness::Tree);
+    farm.world.reset_counters();
+    mount.write(1, KIB);
+    assert!(!farm.world.counters().requests.contains_key(&ReadBlocks::METHOD));
+    farm.world.run_for(secs(1));
+    assert_eq!(mount.kernel.blocks.get(), 32);
+}
+
+#[test]
+fn a_tile_that_a_farm_reads_over_seconds_costs_each_mount_one_request() {
+    let farm = Farm::new(1, 203, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(1, TILE);
+    let mounts: Vec<_> = (3..203).map(|n| farm.mount_with(NodeId(n), Config::default())).collect();
+    farm.world.reset_counters();
+    for mount in &mounts {
+        mount.assert_reads(&written);
+        farm.world.run_for(ms(25));
+    }
+    let loans = farm.world.counters().requests.get(&BorrowBlocks::METHOD).copied().unwrap_or(0);
+    assert!(loans < 10, "{loans}");
 }
