@@ -269,8 +269,7 @@ impl Prefetch {
     }
 
     fn mounts(&self) -> usize {
-        std::env::var("X_MOUNTS")
-            .map_or(self.atlas.with(|map| map.sessions.len()), |it| it.parse().unwrap())
+        self.atlas.with(|map| map.sessions.len())
     }
 
     /// When programs will have paused, unless they call again.

@@ -103,15 +103,6 @@ impl Throttle {
         }
         let round_trips = if was_warm { 2 } else { 2 + COLD_ROUND_TRIPS };
         let late = took.saturating_sub(self.round_trip() * round_trips + QUEUEING);
-        if std::env::var("X_LOG").is_ok() {
-            tracing::info!(
-                "XT {} {} {} {}",
-                took.as_micros(),
-                self.round_trip().as_micros(),
-                self.window,
-                self.in_flight
-            );
-        }
         if late.is_zero() {
             self.late_in_a_row = 0;
             self.window = WINDOW_MAX.min(self.window + 1.0 / self.window);
@@ -119,10 +110,7 @@ impl Throttle {
         }
         self.crowded_until = now + CROWDED_FOR;
         self.late_in_a_row = self.late_in_a_row.saturating_add(1);
-        if self.late_in_a_row
-            >= std::env::var("X_LATE").map_or(LATE_IN_A_ROW, |it| it.parse().unwrap())
-            && asked >= self.halved_at
-        {
+        if self.late_in_a_row >= LATE_IN_A_ROW && asked >= self.halved_at {
             if self.window <= 1.0 {
                 self.rests_until = now + REST_MAX.min(late * REST_FACTOR);
             }
