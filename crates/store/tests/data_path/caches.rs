@@ -2,11 +2,11 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
 
-use baton_chunks::Config;
+use baton_chunks::{Config, Nearness};
 use baton_wire::{
     Call, NodeId,
     store::{DeleteChunks, ReadBlocks},
@@ -261,6 +261,31 @@ fn readers_that_are_sent_to_each_other_do_not_wait_for_each_other() {
     });
     let slowest = farm.world.block_on(join_all(readers));
     assert!(slowest.iter().all(|took| *took < ms(500)), "{slowest:?}");
+}
+
+/// Every fourth store is 6 ms further away.
+#[test]
+fn among_many_stores_guesses_keep_to_open_connections_and_teach_readers_which_are_slow() {
+    let trios: Vec<_> = (0..60).map(|n| [n, (n + 7) % 60, (n + 23) % 60]).collect();
+    let farm = Farm::new(1, 61, &trios);
+    let written = farm.mount(HEAD).write(600, 64 * KIB);
+    farm.world.set_weather(Weather { delay: ms(1)..ms(1) * 5 / 4, ..Weather::default() });
+    let (mount, asked) =
+        (farm.mount_with(NodeId(60), Config::default()), Rc::<RefCell<Vec<_>>>::default());
+    let (tally, is_slow) = (asked.clone(), |node: NodeId| node.0 % 4 == 1);
+    farm.world.set_filter(move |envelope| match envelope.reply::<ReadBlocks>() {
+        Some(_) => {
+            tally.borrow_mut().push(envelope.from.node);
+            if is_slow(envelope.from.node) { Verdict::Delay(ms(6)) } else { Verdict::Pass }
+        }
+        None => Verdict::Pass,
+    });
+    written[..400].iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    farm.world.run_for(secs(2));
+    let connections = BTreeSet::from_iter(asked.take()).len();
+    mount.assert_reads(&written[400..]);
+    let slow_reads = asked.take().into_iter().filter(|node| is_slow(*node)).count();
+    assert!(connections < 50 && slow_reads < 10, "{connections}, {slow_reads}");
 }
 
 #[test]
