@@ -86,3 +86,5 @@ At 2 ms a fresh mount's first task took 717 ms, against a target of 400: a relea
 | the rest | 100 | |
 
 Only the stats could name those tiles sooner. By calculation they name 620 files of 220 MB, among which are half of the files that are missed. So fetching on `stat` could save about 120 ms, and would make every `ls -l` a reader. It was not built.
+
+These earnings now hold only [for a set that fits](prefetch-by-the-size-of-the-set.md).
