@@ -101,10 +101,9 @@ impl Freeze<'_> {
         stat: impl AsyncFn() -> Result<Attr, Errno>,
     ) -> Result<(), Errno> {
         let (Self(caches, ino), mut others) = (self, pin!(others));
-        let is_wanted = || caches.with_refreshes(*ino, |it| it.wanted > it.done) == Some(true);
         loop {
             let cleared = async {
-                caches.refreshes_changed.until(is_wanted).await;
+                caches.refreshes_changed.until(|| caches.is_refresh_due(*ino)).await;
                 let began = caches.tick();
                 self.clear(stat().await?).await.map(|cleared| (began, cleared))
             };
@@ -336,6 +335,11 @@ impl Caches {
         let mark = Rc::<Cell<bool>>::default();
         self.with_refreshes(ino, |it| it.held.push((pages, mark.clone())));
         HeldRead(self, ino, mark)
+    }
+
+    /// Whether a refresh has begun that has not been done.
+    pub fn is_refresh_due(&self, ino: Ino) -> bool {
+        self.with_refreshes(ino, |it| it.wanted > it.done) == Some(true)
     }
 
     /// A refresh begins. The future ends if a call stands in for it.

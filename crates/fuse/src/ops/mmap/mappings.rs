@@ -229,7 +229,9 @@ impl Filesystem {
 
     /// The same with attributes that are as good as those of a `Stat` sent now, unless the kernel's size is in doubt.
     pub fn refresh_to(self: Rc<Self>, attr: Attr) -> impl Future<Output = Result> {
-        let known = (!self.caches.is_in_doubt(attr.ino)).then(|| (attr, self.caches.now()));
+        // It would stand in for a refresh that is under way, and that of a lock needs newer ones.
+        let will_do = !self.caches.is_in_doubt(attr.ino) && !self.caches.is_refresh_due(attr.ino);
+        let known = will_do.then(|| (attr, self.caches.now()));
         async move { self.refresh_with(attr.ino, known).await }
     }
 
