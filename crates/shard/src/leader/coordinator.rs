@@ -1,13 +1,14 @@
 //! Gets from other shards what a change needs, and tells them its outcome.
 //!
 //! Nothing waits for a claim while it holds one: it aborts and tries again. The lock on directory
-//! moves is the exception, and is safe because it is always taken first.
+//! moves is the exception, and is safe because it is always taken first. A transaction with one participant
+//! has no claim until it has all, so it waits in that shard's line.
 //!
 //! Renames from both ends of two names would abort each other without end. So those that have met a claim
 //! take turns at their name, and wait for that with no claim of their own. An end that keeps losing gets a head start.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     time::Duration,
@@ -15,7 +16,7 @@ use std::{
 
 use baton_host::{Either, Gate, Map, Permit, Time, race};
 use baton_wire::{
-    Call, Ino, SessionId, ShardId,
+    Call, Ino, Level, SessionId, ShardId,
     fs::Name,
     map::ShardInfo,
     shard::{Change, Refusal},
@@ -60,11 +61,20 @@ pub struct Transactions {
     pub finished: RefCell<Vec<TxnId>>,
     shunned_until: RefCell<Map<ShardId, Time>>,
     turns: RefCell<Map<(Ino, Name), Gate>>,
+    /// This shard's moves of directories ask for their lock one at a time.
+    moves: OnceCell<Gate>,
+    /// The proposals that are waiting here for each inode's claims, or for the lock on moves.
+    lines: RefCell<Map<Ino, Gate>>,
 }
 
 impl Transactions {
     pub fn tidy_turns(&self) {
         self.turns.borrow_mut().retain(|_, gate| gate.taken() > 0);
+        self.lines.borrow_mut().retain(|_, gate| gate.taken() > 0);
+    }
+
+    pub fn line_for(&self, ino: Ino) -> Gate {
+        self.lines.borrow_mut().entry(ino).or_insert_with(|| Gate::new(1)).clone()
     }
 }
 
@@ -111,6 +121,7 @@ pub struct Coordinator<'a> {
     leader: &'a Rc<Leader>,
     prepared: Option<Transaction>,
     move_lock: Option<Transaction>,
+    move_turn: Option<Permit>,
     backoff: Duration,
     turn: Option<(Ino, Permit)>,
     /// Dropping it ends a head start.
@@ -123,6 +134,7 @@ impl<'a> Coordinator<'a> {
             leader,
             prepared: None,
             move_lock: None,
+            move_turn: None,
             backoff: BACKOFF_MIN,
             turn: None,
             head_start: None,
@@ -169,6 +181,12 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn lock_moves(&mut self, from: Ino, to: Ino, order: &mut Order) -> Result<(), Refusal> {
+        if self.move_turn.is_none() {
+            let moves = self.leader.transactions.moves.get_or_init(|| Gate::new(1));
+            self.move_turn = Some(moves.enter(1).await);
+        }
+        // It would wait in line behind itself.
+        (self.move_lock, order.evidence.ancestry) = (None, None);
         self.move_lock = self.gather(vec![Step::LockMoves], order).await?.map(|(txn, _)| txn);
         if self.move_lock.is_some() {
             let (from, to) = futures::future::join(self.lineage(from), self.lineage(to)).await;
@@ -243,7 +261,7 @@ impl<'a> Coordinator<'a> {
     /// False, and without yielding, if it needs none or has one.
     async fn take_turn(&mut self, order: &mut Order) -> bool {
         let (Change::Rename { dir, name, .. }, None, None) =
-            (&order.change, &self.turn, &self.move_lock)
+            (&order.change, &self.turn, &self.move_turn)
         else {
             return false;
         };
@@ -298,7 +316,9 @@ impl Leader {
             Change::Rename { to_seq, .. } => Some(to_seq),
             _ => None,
         };
-        let propose = |(shard, steps)| Propose { shard, txn, session, expiry, own_seq, steps };
+        let is_alone = parts.len() == 1 && self.host().level().get() >= Level(10);
+        let propose =
+            |(shard, steps)| Propose { shard, txn, session, expiry, own_seq, steps, is_alone };
         self.transactions.undecided.borrow_mut().insert(txn);
         let participants = parts.keys().copied().collect();
         let transaction =

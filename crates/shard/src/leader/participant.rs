@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
+use baton_host::race;
 use baton_wire::{Errno, shard::Refusal};
 use futures::future::join_all;
 
@@ -23,6 +24,9 @@ use crate::{
 
 /// How long a prepare waits for another transaction. The two may be waiting for each other.
 const BUSY_AFTER: Duration = Duration::from_millis(50);
+/// How long one with no claim elsewhere stays in line. It answers before its coordinator gives up.
+const LINE_LIMIT: Duration = Duration::from_secs(2);
+const _: () = assert!(LINE_LIMIT.as_millis() + BUSY_AFTER.as_millis() < PEER_PATIENCE.as_millis());
 /// How often a prepare looks whether the mounts that it yields to have had their turn.
 const YIELD: Duration = Duration::from_millis(1);
 
@@ -61,7 +65,8 @@ impl Leader {
             self.make_room_for_unlink().await;
         }
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
-        let busy_at = self.host().now() + BUSY_AFTER;
+        let (mut busy_at, mut place) = (self.host().now() + BUSY_AFTER, None);
+        let leave_at = self.host().now() + LINE_LIMIT;
         loop {
             self.check()?;
             if let Some(intent) = self.records().intent(txn) {
@@ -88,6 +93,18 @@ impl Leader {
             let must_yield = prepare.steps.iter().filter_map(Step::claim).any(starves);
             match intents::weigh(&mut draft, &prepare) {
                 Err(Stall::Fenced) => return Err(Refusal::Fenced),
+                Err(Stall::Claimed(ino)) if proposal.is_alone && self.host().now() < leave_at => {
+                    // Only the first in line is woken by the end of a claim. It leaves once it has made its own.
+                    let wait = async {
+                        if place.as_ref().is_some_and(|(at, _)| *at == ino) {
+                            return self.inode_waits.wait(ino).await;
+                        }
+                        place = None;
+                        place = Some((ino, self.transactions.line_for(ino).enter(1).await));
+                    };
+                    race(wait, self.host().sleep_until(leave_at)).await;
+                    busy_at = leave_at.min(self.host().now()) + BUSY_AFTER;
+                }
                 Err(Stall::Claimed(ino)) if self.host().now() < busy_at => {
                     let _either_way =
                         self.host().timeout(BUSY_AFTER, self.inode_waits.wait(ino)).await;
