@@ -22,6 +22,7 @@ pub fn of_ask(_: Address, ask: &Ask, level: Level) -> Rank {
         Query::Return { .. }
         | Query::Close { .. }
         | Query::Disown { .. }
+        | Query::Turn { is_over: true, .. }
         | Query::Watch { .. }
         | Query::KeepAlive { .. } => Rank::First,
         _ => mounts_turn(level),

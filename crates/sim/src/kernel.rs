@@ -47,6 +47,7 @@ struct State {
     are_recalls_stuck: bool,
     needs_windows: bool,
     pushes_take: Duration,
+    only_slow_push: Option<Ino>,
     /// As by `O_PATH`.
     held: Vec<Ino>,
     /// The files that programs run, or have open for writing.
@@ -90,6 +91,11 @@ impl KernelCache {
 
     pub fn delay_pushes(&self, by: Duration) {
         self.state.borrow_mut().pushes_take = by;
+    }
+
+    pub fn delay_pushes_of(&self, ino: Ino, by: Duration) {
+        self.state.borrow_mut().only_slow_push = Some(ino);
+        self.delay_pushes(by);
     }
 
     pub fn keep_pages(&self) {
@@ -268,8 +274,10 @@ impl baton_client::Kernel for KernelCache {
         self.drop_attr(ino);
     }
 
-    fn push(&self, _: Ino, _: Lasting) -> LocalBoxFuture<'static, ()> {
-        match self.state.borrow().pushes_take {
+    fn push(&self, ino: Ino, _: Lasting) -> LocalBoxFuture<'static, ()> {
+        let state = self.state.borrow();
+        match state.pushes_take {
+            _ if state.only_slow_push.is_some_and(|it| it != ino) => Box::pin(async {}),
             Duration::ZERO => Box::pin(async {}),
             delay => Box::pin(self.host.sleep(delay)),
         }

@@ -198,6 +198,10 @@ impl Mount {
         self.kernel.delay_pushes(by);
     }
 
+    pub fn delay_pushes_of(&self, ino: Ino, by: Duration) {
+        self.kernel.delay_pushes_of(ino, by);
+    }
+
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Outcome<Option<Ino>> {
         let key = (dir, name.clone());
         if let Some(ino) = self.kernel.name(&key) {

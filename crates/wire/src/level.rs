@@ -156,6 +156,11 @@ pub struct Unserved(pub Level);
 pub struct Since<const N: u8>;
 
 impl<const N: u8> Since<N> {
+    /// For a type that is laid out by hand: whether what is being written or read has that level's layout.
+    pub(crate) fn applies() -> bool {
+        AMBIENT.get() >= Level(N)
+    }
+
     pub fn serialize<T, S>(field: &T, serializer: S) -> Result<S::Ok, S::Error>
     where
         T: Serialize + Default + PartialEq,

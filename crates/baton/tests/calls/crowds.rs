@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     sync::Barrier,
     thread,
@@ -95,6 +95,7 @@ fn assert_linear<T: Sync>(make: fn(&Path), prepare: fn(&Task) -> T, call: fn(&Ta
         if count == FEW { total } else { total.saturating_sub(repeats) }
     };
     let (few, many) = (cost(FEW), cost(MANY));
+    println!("from {few} requests to {many}");
     assert!(many as f64 <= few as f64 * GROWTH_MAX, "requests grew from {few} to {many}");
 }
 
@@ -117,6 +118,47 @@ fn rename_own<T>(task: &Task, _: &T) {
 #[test]
 fn each_renames_its_directory_which_all_have_seen() {
     assert_linear(directory, look_at_all, rename_own);
+}
+
+#[test]
+fn each_renames_its_directory_whose_contents_all_have_seen() {
+    let make = |path: &Path| {
+        fs::create_dir_all(path.join("frames")).unwrap();
+        file(&path.join("frames/1"));
+    };
+    let look = |task: &Task| {
+        for path in task.all() {
+            for dir in [&path, &path.join("frames")] {
+                assert_eq!(fs::read_dir(dir).unwrap().count(), 1);
+            }
+            fs::metadata(path.join("frames/1")).unwrap();
+        }
+    };
+    assert_linear(make, look, rename_own);
+}
+
+/// Every mount has to follow every move, one at a time, so the work cannot be linear.
+#[test]
+fn each_renames_its_directory_which_all_have_open_and_all_paths_follow() {
+    const COUNT: usize = 6;
+    let cluster = Cluster::up_with(&["--mounts", &COUNT.to_string()]);
+    let task = |number| Task { dir: cluster.mount(number), number, count: COUNT };
+    let tasks = Vec::from_iter((0..COUNT).map(task));
+    tasks.iter().for_each(|task| directory(&task.own()));
+    let open_all = |task: &Task| Vec::from_iter(task.all().map(|it| File::open(it).unwrap()));
+    let (open, start) = (&Vec::from_iter(tasks.iter().map(open_all)), &Barrier::new(COUNT));
+    thread::scope(|scope| {
+        for task in &tasks {
+            scope.spawn(move || {
+                start.wait();
+                rename_own(task, &());
+                for dirs in open {
+                    let link = format!("/proc/self/fd/{}", dirs[task.number].as_raw_fd());
+                    assert_eq!(fs::read_link(link).unwrap().extension(), Some("done".as_ref()));
+                }
+            });
+        }
+    });
 }
 
 #[test]

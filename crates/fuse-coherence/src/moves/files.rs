@@ -7,7 +7,7 @@ use std::rc::Rc;
 use baton_fuse_proto::request::{Node, Request};
 use baton_wire::{
     Errno, Ino,
-    fs::{Entry, Kind, Name},
+    fs::{Attr, Entry, Kind, Name},
     token::FileRename,
 };
 use rustix::fs::RenameFlags;
@@ -76,6 +76,17 @@ impl Caches {
             Some(side.meaning)
         };
         self.with_sides(request.pid, show).flatten().ok_or(Errno::NOMEM)
+    }
+
+    /// What to answer that lookup with, so that no shard need be asked. The kernel discards these attributes,
+    /// as it does a peek's. It counts the reference. `None` if no handle keeps the kernel's inode.
+    pub fn peek_at_open_file(&self, ino: Ino) -> Option<Attr> {
+        let attr = self.with_inode(ino, |it| {
+            (it.handles > 0).then(|| Attr { size: it.size_for_knock(), ..*it.told() })
+        })??;
+        self.device.drop_attr(ino.into());
+        self.looked_up(ino.into(), &attr);
+        Some(self.as_counted(&attr))
     }
 
     /// Serves that thread's rename. Await nothing between this and the reply.

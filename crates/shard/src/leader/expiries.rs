@@ -223,7 +223,7 @@ impl Leader {
         self.expiries.authors.borrow_mut().retain(|author| !is_released(*author));
         let has_gone = |it| self.map.get().has_expired(it) && self.has_gone(it);
         self.tokens.borrow_mut().drop_sessions(has_gone);
-        self.acquaintances.borrow_mut().forget(&self.map.get());
+        self.outboxes.forget(&self.map.get());
         self.routes.forget();
         self.fenced.notify();
         self.revocations.voided.notify_all();

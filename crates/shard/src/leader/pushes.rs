@@ -6,32 +6,21 @@
 //! We do for the last inodes that were made in this term, which are the ones most often renamed or given away.
 //! A mount that meets such a directory between a notice and its move is given the notice before its answer.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    rc::Rc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, rc::Rc};
 
-use baton_host::{Time, race};
+use baton_host::Time;
 use baton_wire::{
     Ino, NodeId, SessionId,
-    council::IsOutOfTouch,
     fs::{Attr, Kind},
-    map::ClusterMap,
     shard::{Detail, Refusal},
-    timing::{HOLD, PUSH_LIMIT, WINDOW},
-    token::{Lasting, Push},
+    timing::PUSH_LIMIT,
+    token::Lasting,
 };
-use futures::{channel::oneshot, future::join_all};
 
-use super::{Leader, recall::RETRY, revocations::SILENT_MAY_ANSWER_WITHIN};
+use super::{Leader, outboxes::is_live};
 
 /// How many meetings with a mount are remembered for directories, and how many for other inodes.
 const MEETINGS_MAX: usize = 1 << 15;
-/// All but the first go round a cut link, each by another relay. Together they outlast a window.
-const SILENT_ATTEMPTS: usize = 4;
-/// The longest that new owners wait for the batch before theirs, which one slow mount can hold up.
-const GATHER_MAX: Duration = Duration::from_millis(10);
 
 /// Each mount that has been shown an inode whose number comes from a later entry than `known_above`.
 #[derive(Default)]
@@ -70,11 +59,6 @@ pub struct Acquaintances {
     dirs: Meetings,
     /// Kept apart, since they are so many that they would push the directories out.
     others: Meetings,
-    /// The inodes whose new owners go out in the next batch, with the mounts that gave them away.
-    gathered: BTreeSet<(Ino, NodeId)>,
-    next_batch: u64,
-    /// The mounts that left their last push unanswered. When many nodes fail, the council is slow to say so.
-    mute: BTreeSet<NodeId>,
     notices: Vec<Notice>,
 }
 
@@ -88,10 +72,6 @@ struct Notice {
 }
 
 impl Acquaintances {
-    pub fn forget(&mut self, map: &ClusterMap) {
-        self.mute.retain(|node| !map.has_forgotten(*node));
-    }
-
     fn meetings(&self, kind: Kind) -> &Meetings {
         if kind == Kind::Dir { &self.dirs } else { &self.others }
     }
@@ -136,26 +116,32 @@ impl Leader {
         met.is_some_and(|mut nodes| nodes.all(|node| node == session.node))
     }
 
-    /// The directory, number and destination of a notice that the mount has yet to be given.
-    pub(super) fn owed_notice(&self, node: NodeId) -> Option<(Ino, u64, Ino)> {
+    /// The notices that the mount has yet to be given.
+    fn owed_notices(&self, node: NodeId) -> Vec<(Ino, u64, Ino)> {
         let known = self.acquaintances.borrow();
         let is_owed = |it: &&Notice| it.owed_to.contains(&node) && it.until > self.host().now();
-        known.notices.iter().find(is_owed).map(|it| (it.ino, it.number, it.to))
+        known.notices.iter().filter(is_owed).map(|it| (it.ino, it.number, it.to)).collect()
+    }
+
+    pub(super) fn owes_notices(&self, node: NodeId) -> bool {
+        !self.owed_notices(node).is_empty()
     }
 
     /// Wait for this before giving the mount an answer that may show directories.
     pub(super) async fn give_owed_notices(self: &Rc<Self>, node: NodeId) {
-        while let Some((ino, notice, to)) = self.owed_notice(node) {
-            let push = Push(vec![(ino, Lasting::Moving { notice, to })]);
-            let given = Box::pin(self.push_to(node, push));
-            let _ = self.host().timeout(PUSH_LIMIT, given).await;
+        while let owed @ [_, ..] = &self.owed_notices(node)[..] {
+            let give = |&(ino, notice, to): &_| {
+                self.post(node, [node], (ino, Lasting::Moving { notice, to }))
+            };
+            let given = futures::future::join_all(owed.iter().map(give));
+            let _either_way = self.host().timeout(PUSH_LIMIT, given).await;
             let mut known = self.acquaintances.borrow_mut();
-            if let Some(it) = known.notices.iter_mut().find(|it| it.number == notice) {
-                it.owed_to.remove(&node);
-            } else {
-                // Its settlement may have arrived first.
-                let (leader, push) = (self.clone(), Push(vec![(ino, Lasting::Settled { notice })]));
-                self.spawn(async move { leader.push_to(node, push).await });
+            for &(ino, notice, _) in owed {
+                match known.notices.iter_mut().find(|it| it.number == notice) {
+                    Some(it) => _ = it.owed_to.remove(&node),
+                    // Its settlement may have arrived first.
+                    None => drop(self.post(node, [node], (ino, Lasting::Settled { notice }))),
+                }
             }
         }
     }
@@ -166,51 +152,18 @@ impl Leader {
         ino: Ino,
         what: Lasting,
     ) -> Result<Detail, Refusal> {
-        let leader = self.clone();
-        if what == Lasting::Owner {
-            // It joins no batch that is under way, since that may have reached a mount before the change.
-            self.acquaintances.borrow_mut().gathered.insert((ino, asker.node));
-            let batch = self.acquaintances.borrow().next_batch;
-            self.owner_pushes.join_or_start(self, batch, leader.push_owners(batch)).await?;
-        } else {
-            let key = (asker, ino, what.clone());
-            let work = async move {
-                leader.acquaintances.borrow_mut().note_push(ino, &what, leader.host().now());
-                leader.push_to_all([(ino, asker.node)].into(), what).await;
-                Ok(())
-            };
-            self.pushes.join_or_start(self, key, work).await?;
-        }
-        Ok(Detail::Done)
-    }
-
-    async fn push_owners(self: Rc<Self>, batch: u64) -> Result<(), Refusal> {
-        let earlier = self.owner_pushes.landed(batch.wrapping_sub(1));
-        let _either_way = self.host().timeout(GATHER_MAX, earlier).await;
-        self.acquaintances.borrow_mut().next_batch += 1;
-        let changes = std::mem::take(&mut self.acquaintances.borrow_mut().gathered);
-        self.push_to_all(changes, Lasting::Owner).await;
-        Ok(())
-    }
-
-    /// Sends each mount one message, of those inodes that it may have and did not change itself.
-    async fn push_to_all(self: &Rc<Self>, changes: BTreeSet<(Ino, NodeId)>, what: Lasting) {
-        let mut news = BTreeMap::<_, Vec<_>>::new();
-        for (ino, author) in changes {
-            for node in self.audience(ino, &what).into_iter().filter(|node| *node != author) {
-                news.entry(node).or_default().push((ino, what.clone()));
-            }
-        }
-        let start = |(node, list)| {
-            let (leader, (done, is_done)) = (self.clone(), oneshot::channel());
-            // It goes on for a mount that is no longer waited for.
-            self.spawn(async move {
-                leader.push_to(node, Push(list)).await;
-                done.send(())
-            });
-            race(is_done, self.until_unresponsive(node))
+        // A push that is under way may have reached a mount before a later change. Other news has a number.
+        let inode = (what == Lasting::Owner).then(|| self.records().inode(ino)).flatten();
+        let (leader, key) =
+            (self.clone(), (asker, ino, what.clone(), inode.map_or(0, |it| it.attr.version)));
+        let work = async move {
+            leader.acquaintances.borrow_mut().note_push(ino, &what, leader.host().now());
+            let others = leader.audience(ino, &what).into_iter().filter(|it| *it != asker.node);
+            leader.post(asker.node, others, (ino, what)).await;
+            Ok(())
         };
-        join_all(news.into_iter().map(start)).await;
+        self.pushes.join_or_start(self, key, work).await?;
+        Ok(Detail::Done)
     }
 
     fn audience(&self, ino: Ino, what: &Lasting) -> Vec<NodeId> {
@@ -218,52 +171,12 @@ impl Leader {
         let (known, map) = (self.acquaintances.borrow(), self.map.get());
         // The notice of a directory that has gone must still be settled.
         let met = known.meetings(self.records().inode(ino).map_or(Kind::Dir, |it| it.attr.kind));
-        let alive = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
+        let alive = map.sessions.iter().filter(|(_, it)| is_live(it));
         let cares = |node: &NodeId| openers.as_ref().is_none_or(|it| it.contains(node));
         alive
             .map(|(node, _)| *node)
             .filter(|node| met.may_have(ino, *node) && cares(node))
             .collect()
-    }
-
-    /// Ends once the mount answers nothing, and the council is sure that it is out of touch.
-    async fn until_unresponsive(&self, node: NodeId) {
-        let is_silent = || self.map.get().nodes.get(&node).is_none_or(|info| info.silent);
-        if !self.acquaintances.borrow().mute.contains(&node) {
-            // The map may be slow to say so of a workstation.
-            let _either_way = self.host().timeout(HOLD, self.map.changed().until(is_silent)).await;
-        }
-        let nothing = Push(vec![(Ino::default(), Lasting::Owner)]);
-        let ask =
-            || self.host().timeout(SILENT_MAY_ANSWER_WITHIN, self.routes.call(node, &nothing));
-        while let Ok(Some(_)) = ask().await {
-            self.host().sleep(HOLD).await;
-        }
-        while !self.map.council().call(&IsOutOfTouch(node)).await {
-            self.host().sleep(RETRY).await;
-        }
-        self.acquaintances.borrow_mut().mute.insert(node);
-    }
-
-    /// A silent mount is not revoked: that would not make its kernel let go of these.
-    async fn push_to(&self, node: NodeId, push: Push) {
-        let is_of_owners = push.0.iter().all(|(_, what)| *what == Lasting::Owner);
-        let began = self.host().now();
-        let (mut silences, mut heard) = (0, began);
-        // Attempts fail at once while a mount is reloading.
-        while silences < SILENT_ATTEMPTS || self.host().now() - heard < WINDOW {
-            let Some(is_done) = self.routes.call(node, &push).await else {
-                silences += 1;
-                self.host().sleep(RETRY).await;
-                continue;
-            };
-            (silences, heard) = (0, self.host().now());
-            self.acquaintances.borrow_mut().mute.remove(&node);
-            if is_done || is_of_owners && self.host().now() - began >= PUSH_LIMIT {
-                return;
-            }
-        }
-        self.acquaintances.borrow_mut().mute.insert(node);
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_client::Client;
+use baton_client::{Client, MoversPlace};
 use baton_fuse_coherence::OwnNotice;
 use baton_fuse_proto::request::{Node, Request};
 use baton_host::Host;
@@ -41,6 +41,8 @@ pub(in crate::ops) struct Given {
     pub mover: Option<Rc<()>>,
     /// The claim under which they were given.
     pub claim: Option<Box<Given>>,
+    /// If this is a claim, what keeps the next from being made.
+    pub place: Option<MoversPlace>,
 }
 
 impl Given {
@@ -104,10 +106,13 @@ impl Filesystem {
             unsettled: join_all(notices).await,
             mover: (!moves.is_empty()).then(|| self.movers.clone()),
             claim: None,
+            place: None,
         }
     }
 
     pub async fn take_notice(self: &Rc<Self>, notice: u64, ino: Ino, to: Ino) {
+        // First, so that no rename here is sent back for a directory that need not be followed.
+        self.caches.let_go_of_directory(ino).await;
         self.record_notice(notice, ino, to);
         self.caches.end_lifetime(to).await;
         // For the walks that are past the parent already.

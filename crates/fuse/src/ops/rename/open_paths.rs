@@ -146,6 +146,9 @@ impl Filesystem {
                 let Some(ino) = self.caches.show_file(request, &name)? else {
                     return self.answer(request, &abi::EntryOut::default());
                 };
+                if let Some(attr) = self.caches.peek_at_open_file(ino) {
+                    return self.answer_with_id(request, ino.into(), &attr);
+                }
                 let since = self.caches.now();
                 let tellable =
                     async { self.tellable(self.client.stat(ino).await?, since, Need::Reply).await };

@@ -67,6 +67,7 @@ impl Filesystem {
     /// Another mount has moved or removed this directory. A push that takes long is repeated, and must not start afresh.
     pub async fn push_place(&self, ino: Ino) {
         self.caches.set_abandoned(ino, false);
+        self.caches.let_go_of_directory(ino).await;
         if self.caches.keeps_id(ino) {
             match self.stat_pushed(ino).await {
                 Err(Errno::STALE) | Ok(Attr { nlink: 0, .. }) => {

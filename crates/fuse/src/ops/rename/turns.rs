@@ -5,7 +5,8 @@
 //!
 //! The kernel hides only one `ESTALE`. So a rename that may have had it first *claims* the turn, with a
 //! notice for the root, which reaches every mount. It does that in the first `GETATTR` of its walk, with
-//! no lock, and waits there until all other moves are over. The longest waiter is first.
+//! no lock, and waits there until all other moves are over. The longest waiter is first. Waiters queue at the
+//! root's leader before they claim, since every claim and withdrawal costs a message to each mount.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -215,7 +216,7 @@ impl Filesystem {
 
     /// Our claim stands only while every other ranks after it, so no ring of waits can form.
     async fn outwait_rivals(&self, rank: u64) -> Given {
-        let mut claim = None;
+        let (place, mut claim) = (self.client.queue_to_move(rank).await, None);
         loop {
             if self.first_claim().is_some_and(|rival| rival <= rank) {
                 claim = None;
@@ -230,7 +231,7 @@ impl Filesystem {
             } else if let Some((mut given, _)) =
                 claim.take_if(|_| self.caches.first_rival(|_| true).is_none())
             {
-                given.mover = Some(self.movers.clone());
+                (given.mover, given.place) = (Some(self.movers.clone()), place);
                 return given;
             }
             self.host().sleep(LOOK_EVERY).await;
