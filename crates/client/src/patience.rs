@@ -18,6 +18,9 @@ const WHEN_CUT_OFF: Duration = Duration::from_millis(1200);
 const LONG_CUT_OFF: Duration = PATIENCE.saturating_add(WHEN_CUT_OFF);
 const WHEN_LONG_CUT_OFF: Duration = Duration::from_millis(100);
 
+/// For so long after it has got its session, a mount may be waiting for the whole cluster to start.
+const STARTING_MAX: Duration = Duration::from_secs(120);
+
 /// Time passes this many times more slowly for a starved mount, whose waits are mostly for its own thread.
 const STARVED_DIVISOR: u32 = 40;
 
@@ -46,6 +49,15 @@ impl<'a> Patience<'a> {
     /// There has been progress.
     pub(crate) fn restart(&mut self) {
         self.waited = Duration::ZERO;
+    }
+
+    /// For a shard that has never answered this mount. While other shards are getting leaders, the cluster is starting,
+    /// and its turn is likely to come.
+    pub(crate) fn allow_for_start(&mut self) {
+        let session = self.client.0.session.borrow();
+        if session.saw_new_leader - session.began < STARTING_MAX {
+            self.waited = self.waited.min(self.client.0.host.now() - session.saw_new_leader);
+        }
     }
 
     /// Counts the time since the previous check, and fails if there has been too much.

@@ -80,6 +80,9 @@ pub(crate) struct Session {
     placement_version: u64,
     /// The highest expiry number that anyone has told us (I3).
     pub(crate) expiry: u64,
+    pub(crate) began: Time,
+    /// When any shard was last seen to get one.
+    pub(crate) saw_new_leader: Time,
     /// How long the council has been tried in vain.
     pub(crate) unanswered: Duration,
     pub(crate) usage: Usage,
@@ -244,6 +247,7 @@ impl Client {
             };
             incarnation = id.incarnation;
             self.0.session.borrow_mut().id = Some(id);
+            self.0.session.borrow_mut().began = self.0.host.now();
             while self.session_is(id) {
                 self.renew(id).await;
             }
@@ -462,7 +466,8 @@ impl Client {
         let is_first = std::mem::replace(&mut session.noticed, version) == 0;
         session.expiry = session.expiry.max(map.expiry);
         let placed = std::mem::replace(&mut session.placement_version, map.placement_version());
-        if revoked || placed != map.placement_version() {
+        // A crowd is nudged if someone waits, and would otherwise renew twice as often while changes keep coming.
+        if revoked || placed != map.placement_version() && !map.is_crowded() {
             session.urgent = session.urgent.max(version);
         }
         if revoked && map.is_slow(id.node) {
@@ -492,6 +497,9 @@ impl Client {
     /// Voids what earlier leaders granted. False if `term` is itself an earlier one.
     pub(crate) fn learn_term(&self, shard: ShardId, term: u64) -> bool {
         let known = self.0.cache.borrow_mut().shard(shard).raise_term(term);
+        if known < term {
+            self.0.session.borrow_mut().saw_new_leader = self.0.host.now();
+        }
         if known != 0 && known < term {
             self.start_slowly(shard);
             self.void_tokens(Some(shard));

@@ -236,6 +236,16 @@ impl<M: Machine> Group<M> {
         self.on_probation().or_else(|| self.replica.node.borrow().is_lagging().then(Vec::new))
     }
 
+    /// Whether a busy leader would have been heard from by now.
+    pub fn misses_leader(&self) -> bool {
+        self.replica.is_running() && self.replica.node.borrow().misses_leader()
+    }
+
+    /// For a leader: whether a replica on that node answers its heartbeats.
+    pub fn is_answered_by(&self, node: NodeId) -> bool {
+        self.replica.node.borrow().is_answered_by(node)
+    }
+
     /// Tries to hand the lead to that node, or else to the most up-to-date follower. Nothing
     /// happens if it is silent or behind, or within a second of the last try.
     pub fn transfer(&self, to: Option<NodeId>) {
@@ -250,7 +260,7 @@ impl<M: Machine> Group<M> {
     /// That node has failed to answer a call. If it leads and has sent no heartbeat either, this
     /// replica acts as if their connection had broken.
     pub fn give_up_on(&self, node: NodeId) {
-        if self.replica.is_running() && self.replica.node.borrow().misses_leader() {
+        if self.misses_leader() {
             self.engine.give_up_on(&self.replica, node);
         }
     }

@@ -9,14 +9,14 @@ pub struct History {
     map: ClusterMap,
     /// Encoded.
     recent: VecDeque<Bytes>,
-    /// How many changes are kept. A copy that is further behind gets the whole map.
-    depth: usize,
+    /// How many changes are kept with a map. A copy that is further behind gets the whole of it.
+    depth: fn(&ClusterMap) -> usize,
     /// A recent version, encoded. It is dropped long before the changes since then are.
     whole: OnceCell<MapUpdate>,
 }
 
 impl History {
-    pub fn new(map: ClusterMap, depth: usize) -> Self {
+    pub fn new(map: ClusterMap, depth: fn(&ClusterMap) -> usize) -> Self {
         Self { map, recent: VecDeque::new(), depth, whole: OnceCell::new() }
     }
 
@@ -25,12 +25,11 @@ impl History {
     }
 
     pub fn apply(&mut self, change: MapChange) {
-        if self.recent.len() >= self.depth {
-            self.recent.pop_front();
-        }
+        let depth = (self.depth)(&self.map);
+        self.recent.drain(..(self.recent.len() + 1).saturating_sub(depth));
         self.recent.push_back(self.map.level.written().encode(&change).into());
         self.map.apply(change);
-        if self.whole.get().is_some_and(|it| self.map.version - it.after > self.depth as u64 / 8) {
+        if self.whole.get().is_some_and(|it| self.map.version - it.after > depth as u64 / 8) {
             self.whole.take();
         }
     }
@@ -66,7 +65,7 @@ mod tests {
 
     #[test]
     fn a_copy_of_any_age_catches_up() {
-        let mut history = History::new(ClusterMap::default(), 16);
+        let mut history = History::new(ClusterMap::default(), |_| 16);
         let mut copies = vec![history.map().clone()];
         for number in 1..=40 {
             history.apply(MapChange::ExpirySettled(number));

@@ -109,6 +109,9 @@ pub struct Report {
     /// What the node's shard leaders have said of expiries that have yet to settle.
     #[serde(with = "baton_wire::Since::<10>")]
     pub fenced: Vec<Fenced>,
+    /// The seat that passes this on supplies the map up to this version.
+    #[serde(with = "baton_wire::Since::<10>")]
+    pub supplied: u64,
 }
 call!(122, Council, Report => Led<Result<Briefing, Unwelcome>>);
 
@@ -162,7 +165,7 @@ pub struct Forward {
 }
 call!(124, Council, Forward => Option<Bytes>);
 
-/// From level 9: the same for many renewals. One that the leader cannot answer at once gets `None`.
+/// From level 9: the same for many renewals, and from level 10 for reports too. One that the leader cannot answer at once gets `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForwardAll(pub Vec<Forward>);
 call!(126, Council, ForwardAll => Vec<Option<Bytes>>);

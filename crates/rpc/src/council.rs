@@ -8,7 +8,7 @@ use std::{
 
 use baton_host::{Either, KeepAlive, Map, Signal, Time, race};
 use baton_wire::{
-    Call, Level, NodeId,
+    Call, Level, NodeId, Role,
     council::{Led, Redirect, Relay},
     map::ClusterMap,
     timing::HOLD,
@@ -20,6 +20,10 @@ use crate::{CallError, Rpc};
 const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(300));
 /// For a call that has a direct way to fall back on.
 const SHORT_ATTEMPT: Duration = Duration::from_millis(250);
+/// A seat that has a crowd to serve is late with all its answers, and asking again elsewhere only adds to the work. So
+/// after more silences in a row than a death explains, each attempt waits twice as long, up to so many times.
+const DOUBLINGS_MAX: u32 = 2;
+const SILENCES_EXPLAINED: u32 = 1;
 const PAUSE: Duration = Duration::from_millis(25);
 /// How long a node that failed to answer is reached through others, before it is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
@@ -45,6 +49,10 @@ struct Link {
     proven: Cell<Option<Route>>,
     /// What is added to each attempt, since this role's own thread is late.
     slack: Cell<Duration>,
+    /// What the map says of that, once there is one.
+    is_crowded: Cell<Option<bool>>,
+    /// How many attempts have timed out since one was answered promptly.
+    silences: Cell<u32>,
     /// The nodes that failed to answer when they were last asked.
     failures: RefCell<Map<NodeId, Failure>>,
     /// The last node that pointed to a leader, and so the first to ask when that one fails.
@@ -80,6 +88,8 @@ impl CouncilLink {
             last_leader,
             proven: Cell::default(),
             slack: Cell::default(),
+            is_crowded: Cell::default(),
+            silences: Cell::default(),
             failures,
             guide,
             rerouted,
@@ -104,6 +114,7 @@ impl CouncilLink {
             }
         }
         self.0.candidates.replace(candidates);
+        self.0.is_crowded.set(Some(map.is_crowded()));
     }
 
     /// Takes a hint, such as the sender of a nudge. That the leader reaches us does not show that
@@ -213,17 +224,35 @@ impl CouncilLink {
     }
 
     async fn send<C: Call>(&self, route: Route, request: &C) -> Option<C::Reply> {
-        let (rpc, timeout) = (&self.0.rpc, ATTEMPT + self.0.slack.get());
+        let (rpc, sent) = (&self.0.rpc, self.0.rpc.host().now());
+        let timeout = ATTEMPT * (1 << self.doublings(route)) + self.0.slack.get();
         let (node, reply) = match route {
             Route::Direct(node) => (node, rpc.call(node, request, timeout).await.map(Some)),
             Route::Through { seat, .. } => (seat, self.relay(seat, request, timeout).await),
         };
+        match reply {
+            Err(CallError::TimedOut) => self.0.silences.update(|count| count.saturating_add(1)),
+            Ok(_) if rpc.host().now() - sent < ATTEMPT => self.0.silences.set(0),
+            _ => {}
+        }
         let mut failures = self.0.failures.borrow_mut();
         let detour = if failures.remove(&node).is_some() { DETOUR } else { FIRST_DETOUR };
         if reply.is_err() {
             failures.insert(node, Failure { at: rpc.host().now(), detour });
         }
         reply.ok().flatten()
+    }
+
+    fn doublings(&self, route: Route) -> u32 {
+        let is_member = matches!(self.0.rpc.host().address().role, Role::Mount | Role::Council);
+        let silences = self.0.silences.get();
+        match self.0.is_crowded.get() {
+            Some(false) => 0,
+            None if !is_member => 0,
+            // The whole map is on its way, and there is no window to lose.
+            None if silences == 0 && self.0.proven.get() == Some(route) => DOUBLINGS_MAX,
+            _ => silences.saturating_sub(SILENCES_EXPLAINED).min(DOUBLINGS_MAX),
+        }
     }
 
     fn choose_route(&self) -> Option<Route> {

@@ -15,7 +15,7 @@ pub type Led<T> = Result<T, Redirect>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Redirect {
-    /// Try that node at that endpoint, or else another.
+    /// Try that node at that endpoint, or else another. In a crowded cluster it may be any seat.
     NotLeader(Option<(NodeId, String)>),
     /// The leader has held the request for `timing::HOLD` and is still at it. Ask again at once.
     Working,
@@ -73,6 +73,12 @@ call!(101, Council, Renew => Led<Renewal>);
 
 /// From this level a seat gathers the renewals that it is asked to [`Relay`], and mounts use that to spare the leader.
 pub const BATCHED_RENEWALS: Level = Level(9);
+
+/// From this level every seat of a [crowded](crate::map::ClusterMap::is_crowded) cluster answers as if it led, by asking the
+/// leader, and nudges its own callers. The leader sends callers to the others.
+pub const CARRIED: Level = Level(10);
+/// With no more nodes than this, each asks the leader.
+pub const CROWD: usize = 512;
 
 /// How promptly a mount's thread has lately been run. It decides only who is slowed, and never what is safe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use crate::{
     Address, Ino, Level, Life, NodeId, ProjectId, ReplicaId, Role, SessionId, ShardId, Since,
     TrioId,
     acl::Acls,
+    council::{CARRIED, CROWD},
     fs::{ChunkRef, Timestamp},
     limits::{HELD_METHODS, Limits},
     snapshot::Schedule,
@@ -364,6 +365,11 @@ impl ClusterMap {
         self.awaits_repair() || self.shards.values().any(|info| info.seats.are_unknown())
     }
 
+    /// Whether there are too many nodes for the council's leader to talk to each.
+    pub fn is_crowded(&self) -> bool {
+        self.level >= CARRIED && self.nodes.len() > CROWD
+    }
+
     pub fn apply(&mut self, change: MapChange) {
         self.version += 1;
         self.turnover = self.turnover.saturating_add(self.is_turnover(&change).into());
@@ -480,6 +486,14 @@ impl MapUpdate {
     /// The version of a map that has taken this update.
     pub fn version(&self) -> u64 {
         self.after.saturating_add(self.changes.len() as u64)
+    }
+
+    /// Puts an update before this one, if it leads to where this one begins. The [version](Self::version) stays the same.
+    pub fn begin_with(&mut self, mut earlier: Self) {
+        if self.base.is_none() && earlier.version() == self.after {
+            earlier.changes.append(&mut self.changes);
+            *self = earlier;
+        }
     }
 
     /// An update that is late, repeated or leaves a gap has no news, and so does no harm.

@@ -1,4 +1,4 @@
-//! Which of the council's other seats carries this mount's renewals.
+//! Which of the council's other seats carries this mount's renewals at level 9. From [`CARRIED`] the seats arrange that.
 //!
 //! In a large cluster the leader would spend a whole core on them. A seat passes them on in batches. A window runs from
 //! when its renewal was sent, so the way that it takes matters only for time.
@@ -8,14 +8,12 @@ use std::time::Duration;
 use baton_host::Time;
 use baton_wire::{
     NodeId,
-    council::{BATCHED_RENEWALS, Renew, Renewal},
+    council::{BATCHED_RENEWALS, CARRIED, CROWD, Renew, Renewal},
     timing::RENEW_EVERY,
 };
 
 use crate::Client;
 
-/// With no more mounts than this, each asks the leader.
-const DIRECT_MAX: usize = 512;
 /// The leader's nudges need a connection, and one that is idle for two minutes is closed.
 const DIRECT_EVERY: Duration = Duration::from_secs(60);
 
@@ -30,7 +28,7 @@ pub(super) struct Carrier {
 impl Client {
     /// A nudge has all mounts renew at once. In a large cluster each then goes back to a phase of its own.
     pub(super) fn renewal_due(&self, sent: Time) -> Time {
-        if self.0.map.get().sessions.len() <= DIRECT_MAX {
+        if self.0.map.get().sessions.len() <= CROWD {
             return sent + RENEW_EVERY;
         }
         let (period, carrier) =
@@ -45,7 +43,7 @@ impl Client {
         let Some(seat) = self.choose_carrier() else {
             let renewal = council.attempt(renew).await?;
             let pause = DIRECT_EVERY.as_millis() as u64 / 2;
-            let pause = match self.0.map.get().sessions.len() > DIRECT_MAX {
+            let pause = match self.0.map.get().sessions.len() > CROWD {
                 true => Duration::from_millis(pause + self.0.host.random_below(pause)),
                 false => Duration::ZERO,
             };
@@ -65,7 +63,10 @@ impl Client {
     fn choose_carrier(&self) -> Option<NodeId> {
         let (map, is_renewing) = (self.0.map.get(), self.is_renewing());
         let carrier = &mut self.0.session.borrow_mut().carrier;
-        if self.0.host.now() >= carrier.direct_at || !is_renewing || map.level < BATCHED_RENEWALS {
+        if self.0.host.now() >= carrier.direct_at
+            || !is_renewing
+            || !(BATCHED_RENEWALS..CARRIED).contains(&map.level)
+        {
             return None;
         }
         let leader = self.0.map.council().presumed_leader();

@@ -2,7 +2,10 @@
 //!
 //! Waking up for these is nearly all that an idle node does, so they slow down with their group.
 
+use baton_wire::NodeId;
+
 use super::Node;
+use crate::membership::replica_id;
 
 /// After this many idle ticks a group dozes.
 const DOZE_TICKS: u64 = 100;
@@ -67,6 +70,10 @@ impl Node {
 
     pub(super) fn answers(&self, peer: u64) -> bool {
         self.heard.get(&peer).is_some_and(|until| self.ticks <= *until)
+    }
+
+    pub fn is_answered_by(&self, node: NodeId) -> bool {
+        self.heard.keys().any(|peer| replica_id(*peer).node == node && self.answers(*peer))
     }
 
     /// Whether nothing has happened for a tick, and every follower that answers is up to date.

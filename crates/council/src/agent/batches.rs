@@ -1,6 +1,10 @@
-//! Gathers the renewals that a seat passes on, so that the leader has one call for many.
+//! Gathers the renewals and reports that a seat passes on, so that the leader has one call for many.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_wire::{
     Call, Level,
@@ -9,13 +13,15 @@ use baton_wire::{
 use bytes::Bytes;
 use futures::{channel::oneshot, future::join_all};
 
-use super::Agent;
+use super::{Agent, routes::FORWARD_WAIT};
 use crate::messages::{Forward, ForwardAll};
 
-const GATHER_FOR: Duration = Duration::from_millis(10);
+/// A batch gathers for half as long as the last one took, within these bounds. So a busy leader gets fewer.
+const GATHER_MIN: Duration = Duration::from_millis(10);
+const GATHER_MAX: Duration = Duration::from_millis(50);
 /// Each answer may carry the same changes to the map.
 const BATCH_MAX: usize = 64;
-/// The leader holds the renewal of a session that is ending, and the others must not wait for that.
+/// The leader holds the renewal of a session that is ending. The others wait no longer than this for it.
 pub(super) const ANSWER_WITHIN: Duration = Duration::from_millis(100);
 
 /// The renewal of a mount whose map is further behind goes alone, since its answer may be large.
@@ -23,10 +29,13 @@ const BEHIND_MAX: u64 = 32;
 /// The seat may be behind too. The leader leaves out the answers beyond this.
 pub(super) const ANSWERS_BYTES_MAX: usize = 1 << 20;
 
-type Waiting = (Forward, oneshot::Sender<Bytes>);
+type Waiting = (Forward, oneshot::Sender<Option<Bytes>>);
 
 #[derive(Default)]
-pub(super) struct Batch(RefCell<Vec<Waiting>>);
+pub(super) struct Batch {
+    waiting: RefCell<Vec<Waiting>>,
+    last_took: Cell<Duration>,
+}
 
 impl Agent {
     pub(super) fn may_batch(&self, Relay { method, request }: &Relay) -> bool {
@@ -37,18 +46,22 @@ impl Agent {
             && Level::decode(request).is_ok_and(is_recent)
     }
 
-    pub(super) async fn forward_in_batch(self: &Rc<Self>, forward: Forward) -> Option<Bytes> {
+    /// Gives nothing unless the leader has answered the batch.
+    pub(super) async fn forward_in_batch(
+        self: &Rc<Self>,
+        forward: Forward,
+    ) -> Option<Option<Bytes>> {
         let (sender, answer) = oneshot::channel();
-        if self.batch.0.borrow().is_empty() {
+        if self.batch.waiting.borrow().is_empty() {
             self.host().spawn(self.clone().send_batches());
         }
-        self.batch.0.borrow_mut().push((forward, sender));
+        self.batch.waiting.borrow_mut().push((forward, sender));
         answer.await.ok()
     }
 
     async fn send_batches(self: Rc<Self>) {
-        self.host().sleep(GATHER_FOR).await;
-        let mut waiting = self.batch.0.take();
+        self.host().sleep((self.batch.last_took.get() / 2).clamp(GATHER_MIN, GATHER_MAX)).await;
+        let mut waiting = self.batch.waiting.take();
         let batches = std::iter::from_fn(|| {
             let batch = waiting.split_off(waiting.len().saturating_sub(BATCH_MAX));
             (!batch.is_empty()).then(|| self.send_batch(batch))
@@ -58,10 +71,11 @@ impl Agent {
 
     async fn send_batch(&self, batch: Vec<Waiting>) -> Option<()> {
         let (forwards, senders): (_, Vec<_>) = batch.into_iter().unzip();
-        let all = ForwardAll(forwards);
-        let answers = self.rpc.call(self.raft_leader()?, &all, ANSWER_WITHIN * 2).await.ok()?;
+        let (all, sent) = (ForwardAll(forwards), self.host().now());
+        let answers = self.rpc.call(self.raft_leader()?, &all, FORWARD_WAIT).await.ok()?;
+        self.batch.last_took.set(self.host().now() - sent);
         for (sender, answer) in senders.into_iter().zip(answers) {
-            answer.map(|answer| sender.send(answer));
+            let _may_have_given_up = sender.send(answer);
         }
         Some(())
     }

@@ -104,7 +104,7 @@ impl Agent {
             stamp: is_trusted.then_some(identity.stamp),
             is_checked: map.version > 0,
             peers: self
-                .callers
+                .seekers
                 .borrow()
                 .clone()
                 .into_iter()

@@ -2,6 +2,8 @@
 
 pub(crate) mod acls;
 mod batches;
+mod callers;
+mod carrying;
 mod disk;
 mod excuses;
 pub mod identity;
@@ -98,7 +100,7 @@ struct Agent {
     /// The seats that have asked this one to vouch for them.
     askers: RefCell<BTreeSet<NodeId>>,
     /// The agents that have looked for the council here, and where they listen. The map may lack some.
-    callers: RefCell<BTreeMap<NodeId, String>>,
+    seekers: RefCell<BTreeMap<NodeId, String>>,
     excused: Rc<RefCell<Excused>>,
     /// The council's log, once the node has had a seat.
     groups: OnceCell<Groups<Council>>,
@@ -112,6 +114,8 @@ struct Agent {
     load: RefCell<Option<(StoreLoad, Time)>>,
     vitals: Vitals,
     batch: batches::Batch,
+    callers: callers::Callers,
+    unanswered: carrying::Unanswered,
     failure: RefCell<Option<Error>>,
     /// Notified when the map, the seat or what is known of the disk changes.
     changed: Signal,
@@ -201,6 +205,8 @@ impl Agent {
             charter: RefCell::new(charter.map(Rc::new)),
             refounding: Gate::new(1),
             batch: Default::default(),
+            callers: Default::default(),
+            unanswered: Default::default(),
             groups: OnceCell::new(),
             seat_counts: RefCell::new(identity.seat_counts.clone()),
             identity: RefCell::new(identity),
@@ -208,7 +214,7 @@ impl Agent {
             trust: Cell::new(Trust::Unknown),
             rolled_back_serial: Cell::new(None),
             is_registering: Cell::new(false),
-            history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
+            history: RefCell::new(History::new(ClusterMap::default(), |_| HISTORY_DEPTH)),
             first_new_shard: OnceCell::new(),
             stored_through: Cell::new(0),
             heard: Cell::new(None),
@@ -216,7 +222,7 @@ impl Agent {
             overdue: RefCell::default(),
             absences: RefCell::default(),
             askers: RefCell::default(),
-            callers: RefCell::default(),
+            seekers: RefCell::default(),
             excused,
             seat: RefCell::new(None),
             on_probation: RefCell::new(None),

@@ -149,6 +149,9 @@ impl Agent {
                 } else if from.role != Role::Council {
                     return;
                 }
+                if agent.raft_leader() == Some(from.node) && agent.is_crowded() {
+                    agent.pass_nudge_on(Nudge { version });
+                }
                 agent.link.suggest(from.node);
                 heard.hurried_until.set(agent.host().now() + REPORT_EVERY);
             }
@@ -216,6 +219,7 @@ impl Agent {
             lists_lost_changes: self.lists_lost_changes.get()
                 && self.host().level().get() >= baton_wire::Level(8),
             fenced: self.unsettled_fences(),
+            supplied: 0,
         }
     }
 

@@ -86,7 +86,7 @@ impl Agent {
         let mut nodes = self.stored_seat().map(|(_, estate)| estate.map.nodes).unwrap_or_default();
         nodes.retain(|node, info| *node != self.host().node() && info.is_storage_member());
         let mut known = self.askers.borrow().clone();
-        known.extend(self.callers.borrow().keys());
+        known.extend(self.seekers.borrow().keys());
         known.extend(seeds(&self.config, &self.identity.borrow().peers).iter().map(|seed| seed.0));
         for (node, info) in nodes.iter().filter(|(node, _)| !known.contains(node)) {
             self.host().introduce(*node, &info.endpoint);

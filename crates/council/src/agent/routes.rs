@@ -11,15 +11,13 @@ use baton_wire::{
     timing::{HOLD, RESIGN_DELAY_MAX},
 };
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{LocalBoxFuture, join_all},
-};
-use serde::Serialize;
+use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
+use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     Agent,
     batches::{ANSWER_WITHIN, ANSWERS_BYTES_MAX},
+    carrying::Updating,
 };
 use crate::{
     LABEL_MAX,
@@ -31,7 +29,7 @@ use crate::{
 /// How long a call is held in the hope of an election's end, so that callers do not spin.
 const ELECTION_WAIT: Duration = Duration::from_millis(100);
 /// Longer than the leader holds a call, and shorter than the caller waits for us.
-const FORWARD_WAIT: Duration = HOLD.saturating_add(Duration::from_millis(150));
+pub(super) const FORWARD_WAIT: Duration = HOLD.saturating_add(Duration::from_millis(150));
 /// A node with no seat points to the leader that answered it within this time.
 const HINT_AGE_MAX: Duration = Duration::from_secs(1);
 
@@ -52,8 +50,21 @@ const FOR_THE_REMOVED: [u16; 9] = [
 
 const ANYONE: &[Role] = &[Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
 
+/// With these a mount or an agent begins, so it loses no window by being sent to another seat.
+const FIRST_CALLS: [u16; 2] = [Join::METHOD, CheckIn::METHOD];
+
+/// How a call has come to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    Direct,
+    /// Its sender has failed to reach the node that it was sent to.
+    Relayed,
+    /// From another seat, so it goes no further.
+    Forwarded,
+}
+
 /// Answers an encoded request with an encoded reply.
-type Route = Box<dyn Fn(Address, &[u8]) -> Option<LocalBoxFuture<'static, Bytes>>>;
+type Route = Box<dyn Fn(Address, &[u8], Way) -> Option<LocalBoxFuture<'static, Bytes>>>;
 
 struct Routes {
     agent: Rc<Agent>,
@@ -66,8 +77,8 @@ impl Agent {
         routes.add_with(&[Role::Mount], Leader::join, |join: &Join| Some(&join.endpoint));
         routes.add(&[Role::Mount], Leader::declare_level);
         routes.add_with(&[Role::Mount], Leader::declare_endpoint, |it| Some(&it.0));
-        routes.add(&[Role::Mount], Leader::renew);
-        routes.add(&[Role::Mount], Leader::renew_with_window);
+        routes.add_updating(&[Role::Mount], Leader::renew);
+        routes.add_updating(&[Role::Mount], Leader::renew_with_window);
         routes.add(&[Role::Mount], Leader::leave);
         routes.add(&[Role::Mount], Leader::report_crash);
         routes.add(ANYONE, Leader::need_trio);
@@ -83,7 +94,7 @@ impl Agent {
         routes.add_with(&[Role::Council], Leader::check_in, |it: &CheckIn| Some(&it.endpoint));
         routes.add_with(&[Role::Council], Leader::register, |it| Some(&it.endpoint));
         routes.add(&[Role::Council], Leader::disclaim);
-        routes.add(&[Role::Council], Leader::report);
+        routes.add_updating(&[Role::Council], Leader::report);
         routes.add(&[Role::Admin, Role::Council], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
         routes.add_policy(Leader::finish_upgrade);
@@ -156,23 +167,38 @@ impl Agent {
         }
     }
 
+    /// An operator's calls are few, and may be long, so they go to the leader. So do those that come to a node with no seat.
+    fn serves_crowd(&self, from: Address) -> bool {
+        from.role != Role::Admin && self.identity.borrow().seat.is_some() && self.is_crowded()
+    }
+
     async fn answer<T, F>(&self, work: impl FnOnce(Rc<Leader>) -> F) -> Led<T>
     where
         F: Future<Output = Answer<T>>,
     {
         let deadline = self.host().now() + HOLD;
         let is_decided = || self.leader().is_some() || self.hint().is_some();
-        let _ = self.host().timeout(ELECTION_WAIT, self.changed.until(is_decided)).await;
-        let Some(leader) = self.leader() else { return Err(Redirect::NotLeader(self.hint())) };
+        let patience = if !is_decided() && self.is_crowded() { HOLD } else { ELECTION_WAIT };
+        let _ = self.host().timeout(patience, self.changed.until(is_decided)).await;
+        let Some(leader) = self.leader() else {
+            let stays = self.is_taking_office() && self.is_crowded();
+            return Err(if stays { Redirect::Working } else { Redirect::NotLeader(self.hint()) });
+        };
         match self.host().timeout(deadline - self.host().now(), work(leader)).await {
             Ok(answer) => answer.map_err(|_| Redirect::NotLeader(self.hint())),
             Err(_) => Err(Redirect::Working),
         }
     }
 
-    fn leader(&self) -> Option<Rc<Leader>> {
+    pub(super) fn leader(&self) -> Option<Rc<Leader>> {
         let seat = self.seat.borrow();
         seat.as_ref().filter(|it| it.council.state().map().life >= self.life())?.leader.clone()
+    }
+
+    /// Whether this seat has been elected, and has yet to commit an entry, or to found the cluster.
+    pub(super) fn is_taking_office(&self) -> bool {
+        self.raft_leader() == Some(self.host().node())
+            && self.seat.borrow().as_ref().is_some_and(|seat| seat.leader.is_none())
     }
 
     /// The leader according to this node's own replica.
@@ -181,7 +207,7 @@ impl Agent {
     }
 
     /// Another node that seems to lead.
-    fn hint(&self) -> Option<Seed> {
+    pub(super) fn hint(&self) -> Option<Seed> {
         let heard = self.heard.get().filter(|(_, sent)| self.host().now() - *sent < HINT_AGE_MAX);
         let node = self.raft_leader().or(heard.map(|(leader, _)| leader))?;
         let in_map = |map: &ClusterMap| map.nodes.get(&node).map(|info| info.endpoint.clone());
@@ -198,17 +224,31 @@ impl Routes {
     fn add<C, T, F>(&mut self, roles: &'static [Role], handler: fn(Rc<Leader>, NodeId, C) -> F)
     where
         C: Call<Reply = Led<T>>,
-        T: Serialize + 'static,
+        T: Serialize + DeserializeOwned + 'static,
         F: Future<Output = Answer<T>> + 'static,
     {
         self.add_with(roles, handler, |_| None);
+    }
+
+    fn add_updating<C, T, F>(
+        &mut self,
+        roles: &'static [Role],
+        handler: fn(Rc<Leader>, NodeId, C) -> F,
+    ) where
+        C: Call<Reply = Led<T>> + Updating<T>,
+        T: Serialize + DeserializeOwned + 'static,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        let carry =
+            |agent: Rc<Agent>, from, request| agent.carry_with_map(from, request).boxed_local();
+        self.add_carried_by(roles, handler, |_| None, carry);
     }
 
     /// For an operator's change of the [policy](crate::policy).
     fn add_policy<C, T, F>(&mut self, handler: fn(Rc<Leader>, NodeId, C) -> F)
     where
         C: Call<Reply = Led<T>>,
-        T: Serialize + 'static,
+        T: Serialize + DeserializeOwned + 'static,
         F: Future<Output = Answer<T>> + 'static,
     {
         self.add_policy_of(&[Role::Admin], handler);
@@ -220,7 +260,7 @@ impl Routes {
         handler: fn(Rc<Leader>, NodeId, C) -> F,
     ) where
         C: Call<Reply = Led<T>>,
-        T: Serialize + 'static,
+        T: Serialize + DeserializeOwned + 'static,
         F: Future<Output = Answer<T>> + 'static,
     {
         let decide = move |leader: Rc<Leader>, node, request| async move {
@@ -239,11 +279,26 @@ impl Routes {
         endpoint: fn(&C) -> Option<&String>,
     ) where
         C: Call<Reply = Led<T>>,
-        T: Serialize + 'static,
+        T: Serialize + DeserializeOwned + 'static,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        let carry = |agent: Rc<Agent>, from, request| agent.carry(from, request).boxed_local();
+        self.add_carried_by(roles, handler, endpoint, carry);
+    }
+
+    fn add_carried_by<C, T, F>(
+        &mut self,
+        roles: &'static [Role],
+        handler: impl Fn(Rc<Leader>, NodeId, C) -> F + Copy + 'static,
+        endpoint: fn(&C) -> Option<&String>,
+        carry: fn(Rc<Agent>, Address, C) -> LocalBoxFuture<'static, Led<T>>,
+    ) where
+        C: Call<Reply = Led<T>>,
+        T: Serialize + DeserializeOwned + 'static,
         F: Future<Output = Answer<T>> + 'static,
     {
         let agent = self.agent.clone();
-        let serve = move |from: Address, request: C| {
+        let serve = move |from: Address, request: C, way: Way| {
             let agent = agent.clone();
             async move {
                 let endpoint = endpoint(&request);
@@ -253,15 +308,26 @@ impl Routes {
                 }
                 endpoint.into_iter().for_each(|it| agent.host().introduce(from.node, it));
                 if let Some(endpoint) = endpoint.filter(|_| from.role == Role::Council) {
-                    agent.callers.borrow_mut().insert(from.node, endpoint.clone());
+                    agent.seekers.borrow_mut().insert(from.node, endpoint.clone());
+                }
+                if way != Way::Forwarded && agent.serves_crowd(from) {
+                    if way == Way::Direct
+                        && let Some(seat) = agent.send_on(from, FIRST_CALLS.contains(&C::METHOD))
+                    {
+                        return Err(Redirect::NotLeader(Some(seat)));
+                    }
+                    if agent.leader().is_none() {
+                        return carry(agent, from, request).await;
+                    }
                 }
                 agent.answer(|leader| handler(leader, from.node, request)).await
             }
         };
-        self.agent.rpc.serve(serve.clone());
+        let direct = serve.clone();
+        self.agent.rpc.serve(move |from, request| direct(from, request, Way::Direct));
         let level = self.agent.host().level().clone();
-        let route = move |from, request: &[u8]| {
-            let reply = serve(from, Level::decode(request).ok()?);
+        let route = move |from, request: &[u8], way| {
+            let reply = serve(from, Level::decode(request).ok()?, way);
             let level = level.clone();
             Some(reply.map(move |reply| level.get().encode(&reply).into()).boxed_local())
         };
@@ -271,12 +337,12 @@ impl Routes {
     async fn relay(self: Rc<Self>, from: Address, relay: Relay) -> Option<Bytes> {
         let agent = &self.agent;
         let leader = agent.raft_leader()?;
-        if leader == agent.host().node() {
-            return self.dispatch(from, &relay).await;
+        if leader == agent.host().node() || agent.serves_crowd(from) {
+            return self.dispatch(from, &relay, Way::Relayed).await;
         }
         let forward = Forward { from, relay };
         if agent.may_batch(&forward.relay) {
-            return agent.forward_in_batch(forward).await;
+            return agent.forward_in_batch(forward).await?;
         }
         let deposed = agent.changed.until(|| agent.raft_leader() != Some(leader));
         match race(agent.rpc.call(leader, &forward, FORWARD_WAIT), deposed).await {
@@ -296,30 +362,30 @@ impl Routes {
 
     async fn take_forward(self: Rc<Self>, seat: Address, forward: Forward) -> Option<Bytes> {
         self.is_seat(seat).then_some(())?;
-        self.dispatch(forward.from, &forward.relay).await
+        self.dispatch(forward.from, &forward.relay, Way::Forwarded).await
     }
 
     async fn take_batch(self: Rc<Self>, seat: Address, all: ForwardAll) -> Vec<Option<Bytes>> {
         if !self.is_seat(seat) {
             return Vec::new();
         }
-        let answer = async |Forward { from, relay }: &Forward| {
-            self.agent.host().timeout(ANSWER_WITHIN, self.dispatch(*from, relay)).await.ok()?
+        let answer = async |(place, Forward { from, relay }): (usize, &Forward)| {
+            (place, self.dispatch(*from, relay, Way::Forwarded).await)
         };
-        let mut bytes = 0;
-        let mut fits = |answer: &Bytes| {
-            bytes += answer.len();
-            bytes <= ANSWERS_BYTES_MAX
-        };
-        join_all(all.0.iter().map(answer))
-            .await
-            .into_iter()
-            .map(|it| it.filter(&mut fits))
-            .collect()
+        let mut waiting = FuturesUnordered::from_iter(all.0.iter().enumerate().map(answer));
+        // The time runs from the first, so that a slow read-index does not fail them all.
+        let first = futures::stream::iter(waiting.next().await);
+        let mut ready = first.chain(waiting.take_until(self.agent.host().sleep(ANSWER_WITHIN)));
+        let (mut answers, mut bytes) = (vec![None; all.0.len()], 0);
+        while let Some((place, answer)) = ready.next().await {
+            bytes += answer.as_ref().map_or(0, Bytes::len);
+            answers[place] = answer.filter(|_| bytes <= ANSWERS_BYTES_MAX);
+        }
+        answers
     }
 
-    async fn dispatch(&self, from: Address, relay: &Relay) -> Option<Bytes> {
+    async fn dispatch(&self, from: Address, relay: &Relay, way: Way) -> Option<Bytes> {
         self.agent.is_within_limits(from, relay.method).then_some(())?;
-        Some(self.by_method.get(&relay.method)?(from, &relay.request)?.await)
+        Some(self.by_method.get(&relay.method)?(from, &relay.request, way)?.await)
     }
 }

@@ -26,6 +26,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// A tick that took longer than this was a stall, in which we may have missed what was sent.
 const TICK_MAX: Duration = Duration::from_millis(200);
 const SETTLE_POLL: Duration = Duration::from_millis(5);
+/// In a crowded cluster. Each look goes through all sessions, and may wake a call for each shard.
+const CROWDED_SETTLE_POLL: Duration = Duration::from_millis(25);
 const CALL_SILENT_EVERY: Duration = Duration::from_secs(3);
 const PLAN_EVERY: Duration = Duration::from_secs(1);
 const LOG_STAMPS_EVERY: Duration = Duration::from_secs(2);
@@ -133,6 +135,10 @@ impl Leader {
         }
     }
 
+    fn settle_poll(&self) -> Duration {
+        if self.council.state().map().is_crowded() { CROWDED_SETTLE_POLL } else { SETTLE_POLL }
+    }
+
     async fn track_settling(&self) {
         loop {
             self.settling.until(|| self.awaited.get() > self.settled.get()).await;
@@ -147,7 +153,7 @@ impl Leader {
                 self.settled.set(settled);
                 self.settling.notify();
             }
-            self.host().sleep(SETTLE_POLL).await;
+            self.host().sleep(self.settle_poll()).await;
             while self.awaited.get() > self.settled.get()
                 && self.council.state().map().version == version
                 && self.leases.borrow().are_unmoved(&holdouts, self.host().now())
@@ -173,7 +179,7 @@ impl Leader {
                 let fenced =
                     self.fences.borrow().through(self.council.state().map(), now).min(number);
                 if fenced <= settled() {
-                    self.host().sleep(SETTLE_POLL).await;
+                    self.host().sleep(self.settle_poll()).await;
                 } else if self.commit_quietly(Command::SettleExpiry(fenced)).await.is_err() {
                     self.host().sleep(TICK).await;
                 }
@@ -236,7 +242,7 @@ impl Leader {
     /// These commits also show whether the council can commit at all, and whether another should lead.
     /// Slow disks are no reason: a commit waits for the quickest majority, whoever leads.
     async fn log_stamps(&self) {
-        let (since, mut slow_commits) = (self.host().now(), 0);
+        let mut slow_commits = 0;
         loop {
             self.host().sleep(LOG_STAMPS_EVERY).await;
             let is_news = |(node, stamp): &_| self.council.state().disks.get(node) != Some(stamp);
@@ -249,7 +255,7 @@ impl Leader {
             let is_slow = now - proposed > HOLD
                 && self.host().timeout(HOLD / 2, self.group.confirm(self.term)).await.is_err();
             slow_commits = if is_slow { slow_commits + 1 } else { 0 };
-            if slow_commits >= SLOW_COMMITS_MAX && now - since > TENURE_MIN {
+            if slow_commits >= SLOW_COMMITS_MAX && self.tenure() > TENURE_MIN {
                 tracing::warn!(took = ?(now - proposed), "commits are slow; handing the council over");
                 self.group.transfer(None);
                 slow_commits = 0;

@@ -74,7 +74,7 @@ impl Leader {
         report: Report,
     ) -> Answer<Result<Briefing, Unwelcome>> {
         self.check_life(report.life)?;
-        let (have, disk) = (report.have, report.stamp.disk);
+        let (have, supplied, disk) = (report.have, report.supplied, report.stamp.disk);
         self.fences.borrow_mut().hear(node, have, &report.fenced, self.host().now());
         if self.council.state().admits(node, disk).is_ok() {
             self.roster.borrow_mut().hear(node, report);
@@ -84,7 +84,7 @@ impl Leader {
         let is_seat = state.map().council.members.iter().any(|seat| seat.node == node);
         Ok(state.admits(node, disk).map(|()| Briefing {
             leader: self.host().node(),
-            update: state.history.since(have),
+            update: state.history.since(have.max(supplied)),
             wants_trios: self.roster.borrow().trios(node).is_none(),
             seat_counts: if is_seat { self.seat_counts() } else { Vec::new() },
             overdue: if is_seat { self.leases.borrow().overdue() } else { Vec::new() },

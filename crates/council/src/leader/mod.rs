@@ -60,6 +60,7 @@ pub struct Leader {
     group: Group<Council>,
     council: Rc<Council>,
     term: u64,
+    took_office: Time,
     leases: RefCell<Leases>,
     fences: RefCell<Fences>,
     roster: RefCell<Roster>,
@@ -111,6 +112,7 @@ impl Leader {
         let (roster, revocations, progress, gathering, settled, awaited, settling, calm_for) =
             Default::default();
         Self {
+            took_office: rpc.host().now(),
             rpc,
             group,
             council,
@@ -146,6 +148,10 @@ impl Leader {
         self.leases.borrow_mut().inherit(overdue);
     }
 
+    pub fn tenure(&self) -> Duration {
+        self.host().now() - self.took_office
+    }
+
     fn host(&self) -> &Host {
         self.rpc.host()
     }
@@ -172,7 +178,9 @@ impl Leader {
             self.host().level().learn(transient::LEVEL);
         }
         // Or a node without its marks.
-        if self.council.state().map().nodes.values().any(|it| it.is_slow || it.parked.is_some()) {
+        if self.host().level().get() < Level(9)
+            && self.council.state().map().nodes.values().any(|it| it.is_slow || it.parked.is_some())
+        {
             self.host().level().learn(Level(9));
         }
         // Or a trio without what is known of its loss.

@@ -18,6 +18,8 @@ use crate::leases::live_sessions;
 
 /// The least time between rounds, for each node. Each round makes everyone call.
 const GAP_PER_NODE: Duration = Duration::from_micros(400);
+/// In a crowded cluster the gap doubles so many times while changes keep coming. Each renewal then brings some anyway.
+const DOUBLINGS_MAX: u32 = 3;
 
 #[derive(Default)]
 pub struct Haste {
@@ -45,7 +47,7 @@ impl Leader {
 
     /// The first round also tells everyone who leads.
     pub(super) async fn nudge(&self) {
-        let mut last = Round::default();
+        let (mut last, mut doublings) = (Round::default(), 0);
         loop {
             let is_urgent = |map: &ClusterMap| {
                 map.placement_version() > last.placement_version
@@ -56,7 +58,11 @@ impl Leader {
                 is_urgent(map) || map.expiry_settled.min(last.expiry) > last.expiry_settled
             };
             let hurried = self.haste.raised.until(|| is_due(self.council.state().map()));
+            let began = self.host().now();
             race(self.council.until(|state| is_due(state.map())), hurried).await;
+            let is_steady = self.host().now() - began < self.per_node(GAP_PER_NODE)
+                && self.council.state().map().is_crowded();
+            doublings = if is_steady { DOUBLINGS_MAX.min(doublings + 1) } else { 0 };
             last = {
                 let state = self.council.state();
                 let map = state.map();
@@ -68,11 +74,20 @@ impl Leader {
                     expiry: if is_urgent(map) { map.expiry } else { last.expiry },
                 }
             };
-            self.host().sleep(self.per_node(GAP_PER_NODE)).await;
+            self.host().sleep(self.per_node(GAP_PER_NODE * (1 << doublings))).await;
         }
     }
 
     fn nudge_everyone(&self, map: &ClusterMap) {
+        // Each seat passes it on to its own callers, as this one does.
+        if map.is_crowded() {
+            let seats = map
+                .council
+                .members
+                .iter()
+                .map(|seat| Address { node: seat.node, role: Role::Council });
+            return seats.for_each(|seat| self.rpc.cast(seat, &Nudge { version: map.version }));
+        }
         let mounts =
             live_sessions(map).map(|session| Address { node: session.node, role: Role::Mount });
         let agents = map.nodes.iter().filter(|(_, info)| info.stores && !info.silent);

@@ -22,6 +22,9 @@ const SKEW_ROUNDS: u32 = 120;
 const SKEW_OF_DISK_MIN: f64 = 0.005;
 /// Less skew than that is evened out only after growth, and for at most this many rounds.
 const GROWTH_ROUNDS: u32 = 300;
+/// Fewer arrivals than one in so many nodes, such as two that return to a thousand, leave the rest close enough to the
+/// mean. They are given trios, but are no reason to even out a skew that does not matter.
+const GROWTH_SHARE_MIN: usize = 25;
 /// With fewer bytes than this on the average node, there is nothing to even out.
 const FILL_MIN: f64 = (1 << 20) as f64;
 /// No node is given more trios than this for the sake of balance.
@@ -39,6 +42,8 @@ pub struct Evening {
     /// Nodes have arrived, and the data has not been even since.
     has_grown: bool,
     rounds_since_growth: u32,
+    /// For so many more rounds a skew that matters is evened out at once, since some node has arrived.
+    prompt_rounds: u32,
 }
 
 impl Evening {
@@ -47,11 +52,17 @@ impl Evening {
         let count = |test: fn(&Site) -> bool| layout.sites.iter().filter(|it| test(it)).count();
         let members = count(|site| site.is_serving() || !site.trios.is_empty());
         let before = self.members.replace(members).unwrap_or_else(|| {
-            // A new leader takes moves in progress, too, as a sign that its predecessor was at it.
-            self.has_grown = layout.state.has_grown || layout.closed_trios > 0;
+            // A new leader takes moves in progress as a sign that its predecessor was at it, though they may be repairs.
+            let is_moving = layout.closed_trios > 0;
+            self.has_grown =
+                layout.state.has_grown || is_moving && layout.state.map().level < Level(9);
+            self.prompt_rounds = if is_moving { GROWTH_ROUNDS } else { 0 };
             count(|site| !site.trios.is_empty())
         });
         if before < members {
+            self.prompt_rounds = GROWTH_ROUNDS;
+        }
+        if before + members.div_ceil(GROWTH_SHARE_MIN).max(1) <= members {
             (self.has_grown, self.rounds_since_growth, self.trivial_rounds) = (true, 0, 0);
         }
     }
@@ -74,7 +85,9 @@ impl Evening {
         self.skewed_rounds = if is_skewed && matters { self.skewed_rounds + 1 } else { 0 };
         self.trivial_rounds = if matters { 0 } else { self.trivial_rounds.saturating_add(1) };
         self.rounds_since_growth = self.rounds_since_growth.saturating_add(1);
-        if is_skewed && (self.has_grown || self.skewed_rounds >= SKEW_ROUNDS) {
+        self.prompt_rounds = self.prompt_rounds.saturating_sub(1);
+        let is_prompt = self.has_grown || matters && self.prompt_rounds > 0;
+        if is_skewed && (is_prompt || self.skewed_rounds >= SKEW_ROUNDS) {
             (self.is_under_way, self.skewed_rounds) = (true, 0);
         }
         if self.is_under_way {
@@ -91,6 +104,9 @@ impl Evening {
             // A round may find no move only because the nodes that lack data cannot take it just now.
             let is_even = !is_skewed && layout.serving().all(|at| layout.sites[at].has_reported);
             self.has_grown &= !is_even && self.rounds_since_growth < GROWTH_ROUNDS;
+            if is_even {
+                self.prompt_rounds = 0;
+            }
             layout.even_out(
                 |site| site.trio_load(),
                 |layout, from, to| layout.shift_trio(from, to, mean),

@@ -649,3 +649,25 @@ fn files_that_come_and_go_on_nearly_empty_disks_move_nothing() {
     }
     assert_eq!(model.steps[steps..], []);
 }
+
+#[test]
+fn two_nodes_that_return_to_nearly_empty_disks_move_only_what_they_are_given() {
+    let mut model = Model::found(100, 0);
+    let size = |trio: TrioId| (u64::from(trio.0).pow(2) % 7) << 20;
+    model.sizes = model.map().trios.into_keys().map(|trio| (trio, size(trio))).collect();
+    let away = [NodeId(11), NodeId(45)];
+    away.iter().for_each(|node| _ = model.up.remove(node));
+    model.run(70);
+    let before = model.steps.len();
+    model.up.extend(away.map(|node| (node, TERABYTE)));
+    model.run(1);
+    // Nor does a new leader take those moves for growth.
+    model.planner = Planner::default();
+    model.settle();
+    let targets = model.steps[before..].iter().filter_map(|step| match step {
+        Step::MoveCopy { to, .. } => Some(*to),
+        _ => None,
+    });
+    let (returned, others): (Vec<_>, Vec<_>) = targets.partition(|to| away.contains(to));
+    assert!(returned.len() >= 40 && others.len() <= 10, "{}, {}", returned.len(), others.len());
+}

@@ -16,7 +16,9 @@ use super::{GroupId, Seated};
 use crate::{history::History, messages::Stamp};
 
 /// Beyond about this many changes, it is cheaper to send the whole map.
-const HISTORY_DEPTH: usize = 1024;
+fn history_depth(map: &ClusterMap) -> usize {
+    (map.nodes.len() + map.sessions.len() + map.shards.len() + map.trios.len()).max(1024)
+}
 
 pub struct State {
     pub history: History,
@@ -92,7 +94,7 @@ impl Row {
 
 impl Default for State {
     fn default() -> Self {
-        let history = History::new(ClusterMap::default(), HISTORY_DEPTH);
+        let history = History::new(ClusterMap::default(), history_depth);
         let (disks, nonces, revoked_at, announced_at, seated, written_off) = Default::default();
         Self {
             history,
@@ -119,7 +121,7 @@ impl State {
             }
         }
         (map.version, map.turnover) = (state.map().version, state.map().turnover);
-        state.history = History::new(map, HISTORY_DEPTH);
+        state.history = History::new(map, history_depth);
         Ok(state)
     }
 
@@ -127,7 +129,7 @@ impl State {
         match row {
             Row::Counters { version, last_serial, turnover } => {
                 let map = ClusterMap { version, turnover, ..self.map().clone() };
-                self.history = History::new(map, HISTORY_DEPTH);
+                self.history = History::new(map, history_depth);
                 self.last_serial = last_serial;
             }
             Row::Map(change) => self.history.apply(change),

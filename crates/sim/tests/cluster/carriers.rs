@@ -1,4 +1,4 @@
-//! Renewals that the council's other seats pass on in batches.
+//! Renewals that the council's other seats pass on in batches at level 9, where each mount chooses its seat.
 
 use std::time::Duration;
 
@@ -14,11 +14,11 @@ use futures::future::join;
 
 use crate::{script::*, trust::session_of};
 
-const MOUNTS: u64 = 520;
+pub const MOUNTS: u64 = 520;
 /// The method by which a seat passes them on.
-const FORWARD_ALL: u16 = 126;
+pub const FORWARD_ALL: u16 = 126;
 
-async fn gather(s: &Stage) -> Vec<NodeId> {
+pub async fn gather(s: &Stage) -> Vec<NodeId> {
     let nodes = Vec::from_iter((0..MOUNTS).map(|_| s.add(None)));
     s.world.sleep(4 * SECOND).await;
     nodes
@@ -31,7 +31,7 @@ async fn count_renewals(s: &Stage) -> [u64; 2] {
     [Renew::METHOD, Relay::METHOD].map(|it| s.world.counters().requests.get(&it).map_or(0, |n| *n))
 }
 
-async fn keep_windows(s: &Stage, nodes: &[NodeId], span: Duration) {
+pub async fn keep_windows(s: &Stage, nodes: &[NodeId], span: Duration) {
     let end = s.world.now() + span;
     while s.world.now() < end {
         assert!(nodes.iter().all(|node| s.mount(*node).client().contact().is_some()));
@@ -41,7 +41,7 @@ async fn keep_windows(s: &Stage, nodes: &[NodeId], span: Duration) {
 
 #[test]
 fn no_window_lapses_when_a_seat_dies_or_stops_or_all_batches_are_lost() {
-    play_once(0, async |s| {
+    play_at(Level(9), async |s| {
         let nodes = gather(s).await;
         let [direct, carried] = count_renewals(s).await;
         assert!(direct < 20 && carried >= 5 * MOUNTS, "{direct}, {carried}");
@@ -62,7 +62,7 @@ fn no_window_lapses_when_a_seat_dies_or_stops_or_all_batches_are_lost() {
 
 #[test]
 fn batches_follow_a_new_leader_and_one_mount_that_is_evicted_holds_up_no_other() {
-    play_once(0, async |s| {
+    play_at(Level(9), async |s| {
         let nodes = gather(s).await;
         s.world.power_cut(s.status().await.council_leader);
         s.world.sleep(3 * SECOND).await;
@@ -82,7 +82,7 @@ fn batches_follow_a_new_leader_and_one_mount_that_is_evicted_holds_up_no_other()
 
 #[test]
 fn a_batch_that_is_answered_late_opens_no_window_that_a_change_has_not_waited_for() {
-    play_once(0, async |s| {
+    play_at(Level(9), async |s| {
         let reader = gather(s).await[0];
         let file = s.quiet_file("scene", text("old")).await;
         assert_ne!(s.mount(reader).stat(file).await.unwrap().mode, 0o600);
