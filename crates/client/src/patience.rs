@@ -25,6 +25,15 @@ const STARTING_MAX: Duration = Duration::from_secs(120);
 const STARVED_DIVISOR: u32 = 40;
 
 impl Client {
+    /// How long ago a shard got a leader, if the cluster may still be starting, and otherwise for ever.
+    pub fn since_start_advanced(&self) -> Duration {
+        let session = self.0.session.borrow();
+        match session.saw_new_leader - session.began < STARTING_MAX {
+            true => self.0.host.now() - session.saw_new_leader,
+            false => Duration::MAX,
+        }
+    }
+
     /// How much of a wait counts against the cluster.
     pub(crate) fn clusters_part_of(&self, wait: Duration) -> Duration {
         Patience::countable(wait) / if self.is_starved() { STARVED_DIVISOR } else { 1 }
@@ -54,10 +63,7 @@ impl<'a> Patience<'a> {
     /// For a shard that has never answered this mount. While other shards are getting leaders, the cluster is starting,
     /// and its turn is likely to come.
     pub(crate) fn allow_for_start(&mut self) {
-        let session = self.client.0.session.borrow();
-        if session.saw_new_leader - session.began < STARTING_MAX {
-            self.waited = self.waited.min(self.client.0.host.now() - session.saw_new_leader);
-        }
+        self.waited = self.waited.min(self.client.since_start_advanced());
     }
 
     /// Counts the time since the previous check, and fails if there has been too much.

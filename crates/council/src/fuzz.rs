@@ -9,7 +9,7 @@ use crate::{
     Founder,
     agent::identity::{Identity, IdentityFile},
     founding::{first_seats, read_founders},
-    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report, Vouch},
+    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report, Round, Vouch},
     recover::messages::{AdoptCharter, GiveUp, Inquest, Outlived, RefoundShards},
     state::{Charter, Command, State},
 };
@@ -27,7 +27,7 @@ fn fuzz_council_rows_and_messages() {
         })
         .collect();
     fuzz(&examples, 5_000, |input| {
-        calls!(input => CheckIn, Disclaim, Register, Report, Vouch, Forward, ForwardAll);
+        calls!(input => CheckIn, Disclaim, Register, Report, Vouch, Forward, ForwardAll, Round);
         calls!(input => GiveUp, RefoundShards, Inquest, AdoptCharter);
         values!(input => Command, Charter, Outlived);
         let table = Table::in_memory();

@@ -5,7 +5,7 @@ use baton_golden::{calls, check_messages, check_stored, types};
 use crate::{
     Founder,
     agent::{identity::Identity, stored_map::StoredMap},
-    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report, Vouch},
+    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report, Round, Vouch},
     recover::messages::{AdoptCharter, GetLife, GiveUp, Inquest, Outlived, RefoundShards},
     state::{Charter, Command, Row},
 };
@@ -29,7 +29,8 @@ fn golden_messages_of_agents() {
         RefoundShards,
         Inquest,
         GetLife,
-        AdoptCharter
+        AdoptCharter,
+        Round
     ];
     check_messages(calls.into_iter().chain(types![Outlived]));
 }

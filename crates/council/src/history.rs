@@ -53,6 +53,23 @@ impl History {
         MapUpdate { changes: self.changes_after(whole.after).unwrap_or_default(), ..whole.clone() }
     }
 
+    /// What takes a copy at version `have` to exactly the end of `rest`, which this map may fall short of or go beyond.
+    /// There is nothing if the two do not meet.
+    pub fn leading_into(&self, have: u64, rest: &MapUpdate) -> Option<MapUpdate> {
+        let mut update = match (have >= rest.after, &rest.base) {
+            (true, _) => {
+                MapUpdate { base: None, after: have.min(rest.version()), changes: Vec::new() }
+            }
+            (false, Some(_)) => return Some(rest.clone()),
+            (false, None) => self.since(have),
+        };
+        let seam = update.after.max(rest.after);
+        (seam <= update.version()).then_some(())?;
+        update.changes.truncate((seam - update.after) as usize);
+        update.changes.extend_from_slice(rest.changes.get((seam - rest.after) as usize..)?);
+        Some(update)
+    }
+
     fn changes_after(&self, version: u64) -> Option<Vec<Bytes>> {
         let known = (self.recent.len() as u64).checked_sub(self.map.version - version)?;
         Some(self.recent.range(known as usize..).cloned().collect())
@@ -75,6 +92,28 @@ mod tests {
                 assert_eq!(update.base.is_some(), copy.version == 0 || copy.version + 16 < number);
                 copy.update(update);
                 assert_eq!(&copy, history.map());
+            }
+        }
+    }
+
+    #[test]
+    fn a_seat_brings_a_copy_to_exactly_the_leaders_version_whether_it_is_behind_or_ahead() {
+        let at = |version| {
+            let mut history = History::new(ClusterMap::default(), |_| 8);
+            (1..=version).for_each(|number| history.apply(MapChange::ExpirySettled(number)));
+            history
+        };
+        let leader = at(20);
+        for (asked, now) in (0..=20).flat_map(|asked| (asked..24).map(move |now| (asked, now))) {
+            for have in 0..=20 {
+                let Some(update) = at(now).leading_into(have, &leader.since(asked)) else {
+                    // The seat's whole map is too new.
+                    assert!(now > 20 && (have == 0 || have + 8 < now));
+                    continue;
+                };
+                let mut copy = at(have).map().clone();
+                copy.update(update);
+                assert_eq!(&copy, leader.map());
             }
         }
     }

@@ -3,7 +3,7 @@
 use baton_rpc::Seed;
 use baton_wire::{
     Address, Level, Life, NodeId, OtherFormat, ReplicaId, ShardId, TrioId, call,
-    council::{Copies, Fenced, Led, Relay, Unverified},
+    council::{Copies, Fenced, Led, Relay, Renew, Unverified, Usage},
     map::MapUpdate,
 };
 use bytes::Bytes;
@@ -88,7 +88,7 @@ pub struct Report {
     /// As in [`CheckIn`].
     pub life: Life,
     pub stamp: Stamp,
-    /// The version of the sender's map.
+    /// The version of the map that the sender acknowledges.
     pub have: u64,
     pub capacity: u64,
     pub free: u64,
@@ -109,11 +109,18 @@ pub struct Report {
     /// What the node's shard leaders have said of expiries that have yet to settle.
     #[serde(with = "baton_wire::Since::<10>")]
     pub fenced: Vec<Fenced>,
-    /// The seat that passes this on supplies the map up to this version.
+    /// The version of the sender's map, which it may have yet to store.
     #[serde(with = "baton_wire::Since::<10>")]
-    pub supplied: u64,
+    pub seen: u64,
 }
 call!(122, Council, Report => Led<Result<Briefing, Unwelcome>>);
+
+impl Report {
+    /// The answer leads on from here.
+    pub fn version(&self) -> u64 {
+        self.have.max(self.seen)
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Briefing {
@@ -165,7 +172,45 @@ pub struct Forward {
 }
 call!(124, Council, Forward => Option<Bytes>);
 
-/// From level 9: the same for many renewals, and from level 10 for reports too. One that the leader cannot answer at once gets `None`.
+/// From level 9: the same for many renewals. One that the leader cannot answer at once gets `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForwardAll(pub Vec<Forward>);
 call!(126, Council, ForwardAll => Vec<Option<Bytes>>);
+
+/// From level 10, in a crowded cluster: the renewals and reports that a seat has gathered from its callers. All are
+/// answered from one read-index, taken after this arrived, and with one version of the map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    /// The version of the seat's replica, from which it supplies the map itself.
+    pub have: u64,
+    pub calls: Vec<(NodeId, Regular)>,
+}
+call!(128, Council, Round => Led<RoundAnswer>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Regular {
+    Renew { renew: Renew, needs_window: bool },
+    Report(Box<Report>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoundAnswer {
+    /// Each caller is to be brought to exactly its version.
+    pub update: MapUpdate,
+    pub usage: Usage,
+    pub spare: u64,
+    /// One for each call.
+    pub verdicts: Vec<Verdict>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    Renewed {
+        opens_window: bool,
+    },
+    Briefed {
+        wants_trios: bool,
+    },
+    /// It has to wait, is refused, or gets more than the others. The seat passes it on by itself.
+    Apart,
+}

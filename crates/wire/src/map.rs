@@ -296,6 +296,10 @@ pub struct News {
 }
 
 impl Seats {
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.members.iter().any(|member| member.node == node)
+    }
+
     /// The council was refounded on an old map. Until the group has been too, none of its replicas runs,
     /// and none is erased.
     pub fn are_unknown(&self) -> bool {
@@ -486,14 +490,6 @@ impl MapUpdate {
     /// The version of a map that has taken this update.
     pub fn version(&self) -> u64 {
         self.after.saturating_add(self.changes.len() as u64)
-    }
-
-    /// Puts an update before this one, if it leads to where this one begins. The [version](Self::version) stays the same.
-    pub fn begin_with(&mut self, mut earlier: Self) {
-        if self.base.is_none() && earlier.version() == self.after {
-            earlier.changes.append(&mut self.changes);
-            *self = earlier;
-        }
     }
 
     /// An update that is late, repeated or leaves a gap has no news, and so does no harm.

@@ -1,4 +1,11 @@
-# The council of 1,000 nodes keeps losing its leader (open)
+# The council of 1,000 nodes kept losing its leader
+
+**Fix.** [The other seats now answer a crowd](../../decisions/speed/seats-that-answer-for-the-leader.md), and [a node's return moves little](two-nodes-that-return-moved-data-everywhere.md). A seat logs the end of its term.
+A new mount waits for a shard for as long as others are getting leaders, for up to two minutes (`client/src/patience.rs`).
+
+**Tests.** `scale::slow_seats_found_and_restart_a_crowd_under_one_leader_that_sends_each_node_little` in `council`, and `seats::` in the simulator.
+
+The rest of this entry was written before the fix.
 
 **Seen.** [On 500 small machines](../../measurements/1000-nodes.md#founding), two new clusters of 1,000 nodes had 29 and 28 council leaders in about a minute, and most mounts gave `EIO` until that ended.
 Later one council's term rose by 48 in 100 s, after two dead nodes had been replaced and had come back. No answer was wrong.

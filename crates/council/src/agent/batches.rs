@@ -1,10 +1,6 @@
-//! Gathers the renewals and reports that a seat passes on, so that the leader has one call for many.
+//! Gathers the renewals that a seat passes on, so that the leader has one call for many.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_wire::{
     Call, Level,
@@ -13,15 +9,13 @@ use baton_wire::{
 use bytes::Bytes;
 use futures::{channel::oneshot, future::join_all};
 
-use super::{Agent, routes::FORWARD_WAIT};
+use super::Agent;
 use crate::messages::{Forward, ForwardAll};
 
-/// A batch gathers for half as long as the last one took, within these bounds. So a busy leader gets fewer.
-const GATHER_MIN: Duration = Duration::from_millis(10);
-const GATHER_MAX: Duration = Duration::from_millis(50);
+const GATHER_FOR: Duration = Duration::from_millis(10);
 /// Each answer may carry the same changes to the map.
 const BATCH_MAX: usize = 64;
-/// The leader holds the renewal of a session that is ending. The others wait no longer than this for it.
+/// The leader holds the renewal of a session that is ending, and the others must not wait for that.
 pub(super) const ANSWER_WITHIN: Duration = Duration::from_millis(100);
 
 /// The renewal of a mount whose map is further behind goes alone, since its answer may be large.
@@ -29,13 +23,10 @@ const BEHIND_MAX: u64 = 32;
 /// The seat may be behind too. The leader leaves out the answers beyond this.
 pub(super) const ANSWERS_BYTES_MAX: usize = 1 << 20;
 
-type Waiting = (Forward, oneshot::Sender<Option<Bytes>>);
+type Waiting = (Forward, oneshot::Sender<Bytes>);
 
 #[derive(Default)]
-pub(super) struct Batch {
-    waiting: RefCell<Vec<Waiting>>,
-    last_took: Cell<Duration>,
-}
+pub(super) struct Batch(RefCell<Vec<Waiting>>);
 
 impl Agent {
     pub(super) fn may_batch(&self, Relay { method, request }: &Relay) -> bool {
@@ -46,22 +37,18 @@ impl Agent {
             && Level::decode(request).is_ok_and(is_recent)
     }
 
-    /// Gives nothing unless the leader has answered the batch.
-    pub(super) async fn forward_in_batch(
-        self: &Rc<Self>,
-        forward: Forward,
-    ) -> Option<Option<Bytes>> {
+    pub(super) async fn forward_in_batch(self: &Rc<Self>, forward: Forward) -> Option<Bytes> {
         let (sender, answer) = oneshot::channel();
-        if self.batch.waiting.borrow().is_empty() {
+        if self.batch.0.borrow().is_empty() {
             self.host().spawn(self.clone().send_batches());
         }
-        self.batch.waiting.borrow_mut().push((forward, sender));
+        self.batch.0.borrow_mut().push((forward, sender));
         answer.await.ok()
     }
 
     async fn send_batches(self: Rc<Self>) {
-        self.host().sleep((self.batch.last_took.get() / 2).clamp(GATHER_MIN, GATHER_MAX)).await;
-        let mut waiting = self.batch.waiting.take();
+        self.host().sleep(GATHER_FOR).await;
+        let mut waiting = self.batch.0.take();
         let batches = std::iter::from_fn(|| {
             let batch = waiting.split_off(waiting.len().saturating_sub(BATCH_MAX));
             (!batch.is_empty()).then(|| self.send_batch(batch))
@@ -71,11 +58,10 @@ impl Agent {
 
     async fn send_batch(&self, batch: Vec<Waiting>) -> Option<()> {
         let (forwards, senders): (_, Vec<_>) = batch.into_iter().unzip();
-        let (all, sent) = (ForwardAll(forwards), self.host().now());
-        let answers = self.rpc.call(self.raft_leader()?, &all, FORWARD_WAIT).await.ok()?;
-        self.batch.last_took.set(self.host().now() - sent);
+        let all = ForwardAll(forwards);
+        let answers = self.rpc.call(self.raft_leader()?, &all, ANSWER_WITHIN * 2).await.ok()?;
         for (sender, answer) in senders.into_iter().zip(answers) {
-            let _may_have_given_up = sender.send(answer);
+            answer.map(|answer| sender.send(answer));
         }
         Some(())
     }

@@ -1,7 +1,7 @@
 //! Shares a [crowded](ClusterMap::is_crowded) cluster's mounts and agents among the seats that do not lead.
 //!
 //! A caller stays with whichever seat answers it, so a change of leader moves nobody but the new leader's. A seat that
-//! sends a caller on serves it if it comes straight back, so a caller needs to reach only one. Only time depends on this.
+//! sends a caller on serves it if it keeps coming back, so a caller needs to reach only one. Only time depends on this.
 
 use std::{cell::RefCell, time::Duration};
 
@@ -9,7 +9,7 @@ use baton_host::{Map, Time};
 use baton_rpc::Seed;
 use baton_wire::{
     Address, NodeId, Role,
-    council::{CARRIED, CROWD, Nudge},
+    council::{CARRIED, CROWD, Nudge, Redirect},
     map::ClusterMap,
     timing::WINDOW,
 };
@@ -21,6 +21,8 @@ const GONE_AFTER: Duration = Duration::from_millis(1200);
 const COUNT_EVERY: Duration = Duration::from_millis(500);
 /// A seat sends the same caller on no more often than this.
 const SEND_ON_EVERY: Duration = Duration::from_secs(5);
+/// But the leader tries so many times with one that would need the whole map. Seats turn callers away as they start.
+const FIRST_CALL_TRIES: u32 = 4;
 /// A follower keeps more than its share for this long. The cause may be a seat's death, which the map shows by then.
 const EXCESS_FOR: Duration = Duration::from_secs(5);
 /// It keeps one part in this many beyond its share for good.
@@ -33,7 +35,8 @@ pub(super) struct Callers(RefCell<Record>);
 struct Record {
     /// When each last called.
     served: Map<Address, Time>,
-    sent_on: Map<Address, Time>,
+    /// When each was last sent on, and how often in a row.
+    sent_on: Map<Address, (Time, u32)>,
     counted_at: Time,
     share: usize,
     /// Since when there have been more than that.
@@ -61,8 +64,7 @@ impl Agent {
 
     /// The seat that is to serve this caller instead. With none, it counts as this seat's own.
     pub(super) fn send_on(&self, caller: Address, is_first_call: bool) -> Option<Seed> {
-        let is_seat =
-            |map: &ClusterMap| map.council.members.iter().any(|it| it.node == caller.node);
+        let is_seat = |map: &ClusterMap| map.council.has_member(caller.node);
         match caller.role {
             // The leader nudges these itself.
             Role::Council if self.with_latest_map(is_seat) => return None,
@@ -81,11 +83,15 @@ impl Agent {
                     && record.excess_since.is_some_and(|since| now - since >= EXCESS_FOR)
             }
         };
-        let may_move = (is_first_call || is_due) && !record.sent_on.contains_key(&caller);
+        // One that has just come may have failed elsewhere, and have little of its window left.
+        let is_due = is_due && record.served.contains_key(&caller);
+        let tries_max = if is_first_call && self.leader().is_some() { FIRST_CALL_TRIES } else { 1 };
+        let tries = record.sent_on.get(&caller).map_or(0, |it| it.1);
+        let may_move = (is_first_call || is_due) && tries < tries_max;
         let other = may_move.then(|| self.choose_seat(caller.node, is_first_call)).flatten();
         if other.is_some() {
             record.served.remove(&caller);
-            record.sent_on.insert(caller, now);
+            record.sent_on.insert(caller, (now, tries + 1));
         } else {
             record.served.insert(caller, now);
         }
@@ -94,7 +100,7 @@ impl Agent {
 
     fn count_callers(&self, record: &mut Record, now: Time) {
         record.served.retain(|_, at| now - *at < GONE_AFTER);
-        record.sent_on.retain(|_, at| now - *at < SEND_ON_EVERY);
+        record.sent_on.retain(|_, (at, _)| now - *at < SEND_ON_EVERY);
         let carriers = self.carriers();
         let all = self.with_latest_map(|map| {
             map.nodes.len() + map.nodes.values().filter(|info| info.is_storage_member()).count()
@@ -140,8 +146,10 @@ impl Agent {
         }
     }
 
-    /// A nudge would call it back.
-    pub(super) fn let_go(&self, caller: Address) {
-        self.callers.0.borrow_mut().served.remove(&caller);
+    /// A nudge would call back one that has been sent away.
+    pub(super) fn let_go(&self, caller: Address, redirect: &Redirect) {
+        if *redirect != Redirect::Working {
+            self.callers.0.borrow_mut().served.remove(&caller);
+        }
     }
 }

@@ -1,10 +1,14 @@
 //! In a [crowded](baton_wire::map::ClusterMap::is_crowded) cluster a seat that does not lead answers calls all the same,
 //! by asking the leader.
 //!
-//! It supplies the map from its own replica, and the leader adds only what is later. So the leader sends no change more
-//! than a few times, however many nodes need it. The leader still decides each answer, and the version that it leads to.
+//! It asks about renewals and reports in [`Round`]s, and supplies the map from its own replica. So the leader sends each
+//! change a few times, however many nodes need it. The leader still decides each answer, and the version that it leads to.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_host::{Either, Time, race};
 use baton_wire::{
@@ -13,12 +17,17 @@ use baton_wire::{
     map::MapUpdate,
     timing::{HOLD, RENEW_EVERY, WINDOW},
 };
-use bytes::Bytes;
+use futures::channel::oneshot;
 use serde::de::DeserializeOwned;
 
 use super::{Agent, routes::FORWARD_WAIT};
-use crate::messages::{Briefing, CheckIn, Forward, Report, Unwelcome};
+use crate::messages::{Briefing, Forward, Regular, Report, Round, RoundAnswer, Unwelcome, Verdict};
 
+/// A round gathers for half as long as the last one took, within these bounds. So a busy leader gets fewer.
+const GATHER_MIN: Duration = Duration::from_millis(10);
+const GATHER_MAX: Duration = Duration::from_millis(50);
+/// About a millisecond of the leader's work.
+const ROUND_MAX: usize = 512;
 /// A seat that hears the leader's heartbeats and no answer for this long is cut off one way, and sends its callers there.
 const UNANSWERED_MAX: Duration = Duration::from_millis(800);
 // They still have a window then, although the last of their waits began just short of that.
@@ -27,102 +36,124 @@ const _: () = assert!(
         < WINDOW.as_millis()
 );
 
-/// These wait for a read-index and nothing else, so a batch of them is answered together.
-const BATCHED: [u16; 4] = [Renew::METHOD, RenewWithWindow::METHOD, Report::METHOD, CheckIn::METHOD];
+/// The leader that answered a round, its answer, and the verdict on one call.
+type Outcome = Led<(NodeId, Rc<RoundAnswer>, Verdict)>;
+type Gathered = ((NodeId, Regular), oneshot::Sender<Outcome>);
 
-/// The leader that has stopped answering this seat, and since when.
 #[derive(Default)]
-pub(super) struct Unanswered(Cell<Option<(NodeId, Time)>>);
-
-/// A call whose answer brings the caller's map up to date.
-pub(super) trait Updating<T> {
-    fn have(&self) -> u64;
-    /// Has the leader leave out the map up to this version.
-    fn supply(&mut self, version: u64);
-    fn update_in(answer: &mut T) -> Option<&mut MapUpdate>;
-}
-
-impl Updating<Renewal> for Renew {
-    fn have(&self) -> u64 {
-        self.have
-    }
-
-    fn supply(&mut self, version: u64) {
-        self.have = version;
-    }
-
-    fn update_in(answer: &mut Renewal) -> Option<&mut MapUpdate> {
-        Some(&mut answer.update)
-    }
-}
-
-impl Updating<Renewal> for RenewWithWindow {
-    fn have(&self) -> u64 {
-        self.0.have()
-    }
-
-    fn supply(&mut self, version: u64) {
-        self.0.supply(version);
-    }
-
-    fn update_in(answer: &mut Renewal) -> Option<&mut MapUpdate> {
-        Renew::update_in(answer)
-    }
-}
-
-impl Updating<Result<Briefing, Unwelcome>> for Report {
-    fn have(&self) -> u64 {
-        self.have
-    }
-
-    fn supply(&mut self, version: u64) {
-        self.supplied = version;
-    }
-
-    fn update_in(answer: &mut Result<Briefing, Unwelcome>) -> Option<&mut MapUpdate> {
-        answer.as_mut().ok().map(|briefing| &mut briefing.update)
-    }
+pub(super) struct Carrying {
+    gathered: RefCell<Vec<Gathered>>,
+    last_round_took: Cell<Duration>,
+    /// The leader that has stopped answering this seat, and since when.
+    unanswered: Cell<Option<(NodeId, Time)>>,
 }
 
 impl Agent {
-    /// Like [`carry`](Self::carry), with the map from this seat.
-    pub(super) async fn carry_with_map<
-        C: Call<Reply = Led<T>> + Updating<T>,
-        T: DeserializeOwned,
-    >(
+    pub(super) async fn carry_renewal(
         self: Rc<Self>,
         from: Address,
-        mut request: C,
-    ) -> Led<T> {
-        // It is taken first, since the replica may soon be ahead of the answer, and the leader must know of every
-        // version that a mount has been shown.
-        let known = self.seat.borrow().as_ref().and_then(|seat| {
-            let (state, have) = (seat.council.state(), request.have());
-            (self.raft_leader().is_some() && have < state.map().version)
-                .then(|| state.history.since(have))
-        });
-        known.iter().for_each(|known| request.supply(known.version()));
-        let mut answer = self.carry(from, request).await?;
-        if let Some((known, update)) = known.zip(C::update_in(&mut answer)) {
-            update.begin_with(known);
+        renew: Renew,
+        needs_window: bool,
+    ) -> Led<Renewal> {
+        let call = Regular::Renew { renew: renew.clone(), needs_window };
+        match self.ask_in_round(from, call).await? {
+            (_, answer, Verdict::Renewed { opens_window }) => Ok(Renewal {
+                update: self.update_for(renew.have, &answer)?,
+                opens_window,
+                usage: answer.usage,
+                spare: answer.spare,
+            }),
+            _ if needs_window => Box::pin(self.carry(from, &RenewWithWindow(renew))).await,
+            _ => Box::pin(self.carry(from, &renew)).await,
         }
-        Ok(answer)
     }
 
-    /// Gives the leader's answer, or has the caller ask again.
-    pub(super) async fn carry<C: Call<Reply = Led<T>>, T: DeserializeOwned>(
+    pub(super) async fn carry_report(
         self: Rc<Self>,
         from: Address,
-        request: C,
+        report: Report,
+    ) -> Led<Result<Briefing, Unwelcome>> {
+        match self.ask_in_round(from, Regular::Report(Box::new(report.clone()))).await? {
+            (leader, answer, Verdict::Briefed { wants_trios }) => Ok(Ok(Briefing {
+                leader,
+                update: self.update_for(report.version(), &answer)?,
+                wants_trios,
+                seat_counts: Vec::new(),
+                overdue: Vec::new(),
+                absences: Vec::new(),
+            })),
+            _ => Box::pin(self.carry(from, &report)).await,
+        }
+    }
+
+    /// It goes no further than the answer, since the leader must know of every version that a mount has been shown.
+    fn update_for(&self, have: u64, answer: &RoundAnswer) -> Led<MapUpdate> {
+        let seat = self.seat.borrow();
+        let update = seat
+            .as_ref()
+            .and_then(|seat| seat.council.state().history.leading_into(have, &answer.update));
+        update.ok_or(Redirect::Working)
+    }
+
+    /// Passes one call on by itself.
+    pub(super) async fn carry<C: Call<Reply = Led<T>>, T: DeserializeOwned>(
+        &self,
+        from: Address,
+        request: &C,
     ) -> Led<T> {
+        let request = self.host().level().get().encode(request).into();
+        let forward = Forward { from, relay: Relay { method: C::METHOD, request } };
+        let answer = self.ask_leader(&forward, |answer| Level::decode(&answer?).ok()).await;
+        answer.map(|(_, answer)| answer).inspect_err(|redirect| self.let_go(from, redirect))
+    }
+
+    async fn ask_in_round(self: &Rc<Self>, from: Address, call: Regular) -> Outcome {
+        let (sender, outcome) = oneshot::channel();
+        if self.carrying.gathered.borrow().is_empty() {
+            self.host().spawn(self.clone().send_rounds());
+        }
+        self.carrying.gathered.borrow_mut().push(((from.node, call), sender));
+        let outcome = outcome.await.unwrap_or(Err(Redirect::NotLeader(None)));
+        outcome.inspect_err(|redirect| self.let_go(from, redirect))
+    }
+
+    async fn send_rounds(self: Rc<Self>) {
+        let gather_for = (self.carrying.last_round_took.get() / 2).clamp(GATHER_MIN, GATHER_MAX);
+        self.host().sleep(gather_for).await;
+        let mut gathered = self.carrying.gathered.take();
+        while !gathered.is_empty() {
+            let round = gathered.split_off(gathered.len().saturating_sub(ROUND_MAX));
+            self.host().spawn(self.clone().send_round(round));
+        }
+    }
+
+    async fn send_round(self: Rc<Self>, gathered: Vec<Gathered>) {
+        let (calls, senders): (_, Vec<_>) = gathered.into_iter().unzip();
+        let have = self.seat.borrow().as_ref().map_or(0, |it| it.council.state().map().version);
+        let sent = self.host().now();
+        let answer = self.ask_leader(&Round { have, calls }, Some).await;
+        self.carrying.last_round_took.set(self.host().now() - sent);
+        let answer = answer.map(|(leader, answer)| (leader, Rc::new(answer)));
+        for (place, sender) in senders.into_iter().enumerate() {
+            let _may_have_gone = sender.send(answer.clone().map(|(leader, answer)| {
+                let verdict = answer.verdicts.get(place).copied().unwrap_or(Verdict::Apart);
+                (leader, answer, verdict)
+            }));
+        }
+    }
+
+    /// Gives the leader and its answer, or else what to tell the callers. It never fails at once, since they must not spin.
+    async fn ask_leader<C: Call, T>(
+        &self,
+        request: &C,
+        unwrap: impl FnOnce(C::Reply) -> Option<Led<T>>,
+    ) -> Led<(NodeId, T)> {
         let (host, began) = (self.host(), self.host().now());
         let Some(leader) = self.raft_leader().filter(|leader| *leader != host.node()) else {
-            return Err(self.await_leader(from).await);
+            return Err(self.await_leader().await);
         };
-        let request = host.level().get().encode(&request).into();
-        let forward = Forward { from, relay: Relay { method: C::METHOD, request } };
         let ask = async {
-            let answer = self.forward(leader, forward).await;
+            let answer = self.rpc.call(leader, request, FORWARD_WAIT).await.ok().and_then(unwrap);
             if answer.is_none() {
                 host.sleep_until(began + HOLD).await;
             }
@@ -130,44 +161,34 @@ impl Agent {
         };
         match race(ask, self.changed.until(|| self.raft_leader() != Some(leader))).await {
             Either::Left(Some(answer)) => {
-                self.unanswered.0.set(None);
-                answer.and_then(|it| Level::decode(&it).ok()).unwrap_or(Err(Redirect::Working))
+                self.carrying.unanswered.set(None);
+                answer.map(|answer| (leader, answer))
             }
             Either::Left(None) => {
-                let earlier = self.unanswered.0.get().filter(|it| it.0 == leader);
+                let earlier = self.carrying.unanswered.get().filter(|it| it.0 == leader);
                 let since = earlier.map_or(began, |it| it.1);
-                self.unanswered.0.set(Some((leader, since)));
+                self.carrying.unanswered.set(Some((leader, since)));
                 // Without heartbeats this replica soon gives the leader up.
                 let is_missed =
                     self.seat.borrow().as_ref().is_some_and(|it| it.group.misses_leader());
-                if is_missed || host.now() - since < UNANSWERED_MAX {
-                    return Err(Redirect::Working);
+                match is_missed || host.now() - since < UNANSWERED_MAX {
+                    true => Err(Redirect::Working),
+                    false => Err(Redirect::NotLeader(self.hint())),
                 }
-                self.let_go(from);
-                Err(Redirect::NotLeader(self.hint()))
             }
             Either::Right(()) => Err(Redirect::Working),
         }
     }
 
-    /// Gives nothing unless the leader has been heard. It may have had no answer ready for this call.
-    async fn forward(self: &Rc<Self>, leader: NodeId, forward: Forward) -> Option<Option<Bytes>> {
-        match BATCHED.contains(&forward.relay.method) {
-            true => self.forward_in_batch(forward).await,
-            false => self.rpc.call(leader, &forward, FORWARD_WAIT).await.ok()?.map(Some),
-        }
-    }
-
-    /// Holds a call through an election, or while this seat founds the cluster, since a crowd must not spin.
-    async fn await_leader(&self, caller: Address) -> Redirect {
+    /// Holds calls through an election, or while this seat founds the cluster.
+    async fn await_leader(&self) -> Redirect {
         let me = self.host().node();
         let is_decided =
             || self.leader().is_some() || self.raft_leader().is_some_and(|it| it != me);
         let _ = self.host().timeout(HOLD, self.changed.until(is_decided)).await;
-        if is_decided() || self.is_taking_office() {
-            return Redirect::Working;
+        match is_decided() || self.is_taking_office() {
+            true => Redirect::Working,
+            false => Redirect::NotLeader(self.hint()),
         }
-        self.let_go(caller);
-        Redirect::NotLeader(self.hint())
     }
 }

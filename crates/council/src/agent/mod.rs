@@ -115,7 +115,7 @@ struct Agent {
     vitals: Vitals,
     batch: batches::Batch,
     callers: callers::Callers,
-    unanswered: carrying::Unanswered,
+    carrying: carrying::Carrying,
     failure: RefCell<Option<Error>>,
     /// Notified when the map, the seat or what is known of the disk changes.
     changed: Signal,
@@ -206,7 +206,7 @@ impl Agent {
             refounding: Gate::new(1),
             batch: Default::default(),
             callers: Default::default(),
-            unanswered: Default::default(),
+            carrying: Default::default(),
             groups: OnceCell::new(),
             seat_counts: RefCell::new(identity.seat_counts.clone()),
             identity: RefCell::new(identity),

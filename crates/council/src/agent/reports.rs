@@ -219,7 +219,11 @@ impl Agent {
             lists_lost_changes: self.lists_lost_changes.get()
                 && self.host().level().get() >= baton_wire::Level(8),
             fenced: self.unsettled_fences(),
-            supplied: 0,
+            seen: if self.host().level().get() >= baton_wire::Level(10) {
+                self.version()
+            } else {
+                0
+            },
         }
     }
 

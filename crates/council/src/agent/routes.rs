@@ -6,23 +6,25 @@ use baton_host::{Either, Map, race};
 use baton_rpc::{Ration, Seed};
 use baton_wire::{
     Address, Call, Cast, Level, NodeId, Role,
-    council::{Join, Leave, Led, Nudge, Redirect, Relay, Renew, ResignCouncil},
+    council::{Join, Leave, Led, Nudge, Redirect, Relay, Renew, RenewWithWindow, ResignCouncil},
     map::{ClusterMap, Standing},
     timing::{HOLD, RESIGN_DELAY_MAX},
 };
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, join_all},
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     Agent,
     batches::{ANSWER_WITHIN, ANSWERS_BYTES_MAX},
-    carrying::Updating,
 };
 use crate::{
     LABEL_MAX,
     leader::{Answer, Leader},
-    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report},
+    messages::{CheckIn, Disclaim, Forward, ForwardAll, Register, Report, Round, RoundAnswer},
     recover::messages::GetLife,
 };
 
@@ -50,8 +52,22 @@ const FOR_THE_REMOVED: [u16; 9] = [
 
 const ANYONE: &[Role] = &[Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
 
-/// With these a mount or an agent begins, so it loses no window by being sent to another seat.
-const FIRST_CALLS: [u16; 2] = [Join::METHOD, CheckIn::METHOD];
+type Carry<C, T> = fn(Rc<Agent>, Address, C) -> LocalBoxFuture<'static, Led<T>>;
+
+/// What a seat must know of one kind of call.
+struct Handling<C, T> {
+    endpoint: fn(&C) -> Option<&String>,
+    /// Its sender is a mount or an agent that has only just begun, and so loses no window by being sent to another seat.
+    is_first: fn(&C) -> bool,
+    /// How a seat that does not lead answers it in a crowded cluster.
+    carry: Carry<C, T>,
+}
+
+impl<C, T> Handling<C, T> {
+    fn regular(is_first: fn(&C) -> bool, carry: Carry<C, T>) -> Self {
+        Self { endpoint: |_| None, is_first, carry }
+    }
+}
 
 /// How a call has come to this node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,8 +93,24 @@ impl Agent {
         routes.add_with(&[Role::Mount], Leader::join, |join: &Join| Some(&join.endpoint));
         routes.add(&[Role::Mount], Leader::declare_level);
         routes.add_with(&[Role::Mount], Leader::declare_endpoint, |it| Some(&it.0));
-        routes.add_updating(&[Role::Mount], Leader::renew);
-        routes.add_updating(&[Role::Mount], Leader::renew_with_window);
+        routes.add_handled(
+            &[Role::Mount],
+            Leader::renew,
+            Handling::regular(
+                |it: &Renew| it.have == 0,
+                |agent, from, renew| agent.carry_renewal(from, renew, false).boxed_local(),
+            ),
+        );
+        routes.add_handled(
+            &[Role::Mount],
+            Leader::renew_with_window,
+            Handling::regular(
+                |_| false,
+                |agent, from, RenewWithWindow(renew)| {
+                    agent.carry_renewal(from, renew, true).boxed_local()
+                },
+            ),
+        );
         routes.add(&[Role::Mount], Leader::leave);
         routes.add(&[Role::Mount], Leader::report_crash);
         routes.add(ANYONE, Leader::need_trio);
@@ -94,7 +126,14 @@ impl Agent {
         routes.add_with(&[Role::Council], Leader::check_in, |it: &CheckIn| Some(&it.endpoint));
         routes.add_with(&[Role::Council], Leader::register, |it| Some(&it.endpoint));
         routes.add(&[Role::Council], Leader::disclaim);
-        routes.add_updating(&[Role::Council], Leader::report);
+        routes.add_handled(
+            &[Role::Council],
+            Leader::report,
+            Handling::regular(
+                |it: &Report| it.version() == 0,
+                |agent, from, report| agent.carry_report(from, report).boxed_local(),
+            ),
+        );
         routes.add(&[Role::Admin, Role::Council], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
         routes.add_policy(Leader::finish_upgrade);
@@ -129,6 +168,8 @@ impl Agent {
         let routes = Rc::new(routes);
         let relayer = routes.clone();
         self.rpc.serve(move |from, relay: Relay| relayer.clone().relay(from, relay));
+        let unpacker = routes.clone();
+        self.rpc.serve(move |seat, round: Round| unpacker.clone().take_round(seat, round));
         let unpacker = routes.clone();
         self.rpc.serve(move |seat, all: ForwardAll| unpacker.clone().take_batch(seat, all));
         self.rpc.serve(move |seat, forward: Forward| routes.clone().take_forward(seat, forward));
@@ -230,20 +271,6 @@ impl Routes {
         self.add_with(roles, handler, |_| None);
     }
 
-    fn add_updating<C, T, F>(
-        &mut self,
-        roles: &'static [Role],
-        handler: fn(Rc<Leader>, NodeId, C) -> F,
-    ) where
-        C: Call<Reply = Led<T>> + Updating<T>,
-        T: Serialize + DeserializeOwned + 'static,
-        F: Future<Output = Answer<T>> + 'static,
-    {
-        let carry =
-            |agent: Rc<Agent>, from, request| agent.carry_with_map(from, request).boxed_local();
-        self.add_carried_by(roles, handler, |_| None, carry);
-    }
-
     /// For an operator's change of the [policy](crate::policy).
     fn add_policy<C, T, F>(&mut self, handler: fn(Rc<Leader>, NodeId, C) -> F)
     where
@@ -282,16 +309,21 @@ impl Routes {
         T: Serialize + DeserializeOwned + 'static,
         F: Future<Output = Answer<T>> + 'static,
     {
-        let carry = |agent: Rc<Agent>, from, request| agent.carry(from, request).boxed_local();
-        self.add_carried_by(roles, handler, endpoint, carry);
+        let handling = Handling {
+            endpoint,
+            is_first: |_| [Join::METHOD, CheckIn::METHOD].contains(&C::METHOD),
+            carry: |agent, from, request| {
+                async move { agent.carry(from, &request).await }.boxed_local()
+            },
+        };
+        self.add_handled(roles, handler, handling);
     }
 
-    fn add_carried_by<C, T, F>(
+    fn add_handled<C, T, F>(
         &mut self,
         roles: &'static [Role],
         handler: impl Fn(Rc<Leader>, NodeId, C) -> F + Copy + 'static,
-        endpoint: fn(&C) -> Option<&String>,
-        carry: fn(Rc<Agent>, Address, C) -> LocalBoxFuture<'static, Led<T>>,
+        Handling { endpoint, is_first, carry }: Handling<C, T>,
     ) where
         C: Call<Reply = Led<T>>,
         T: Serialize + DeserializeOwned + 'static,
@@ -312,7 +344,7 @@ impl Routes {
                 }
                 if way != Way::Forwarded && agent.serves_crowd(from) {
                     if way == Way::Direct
-                        && let Some(seat) = agent.send_on(from, FIRST_CALLS.contains(&C::METHOD))
+                        && let Some(seat) = agent.send_on(from, is_first(&request))
                     {
                         return Err(Redirect::NotLeader(Some(seat)));
                     }
@@ -342,7 +374,7 @@ impl Routes {
         }
         let forward = Forward { from, relay };
         if agent.may_batch(&forward.relay) {
-            return agent.forward_in_batch(forward).await?;
+            return agent.forward_in_batch(forward).await;
         }
         let deposed = agent.changed.until(|| agent.raft_leader() != Some(leader));
         match race(agent.rpc.call(leader, &forward, FORWARD_WAIT), deposed).await {
@@ -365,23 +397,34 @@ impl Routes {
         self.dispatch(forward.from, &forward.relay, Way::Forwarded).await
     }
 
+    async fn take_round(self: Rc<Self>, seat: Address, round: Round) -> Led<RoundAnswer> {
+        if !self.is_seat(seat) {
+            return Err(Redirect::NotLeader(None));
+        }
+        self.agent.answer(|leader| leader.answer_round(round)).await
+    }
+
     async fn take_batch(self: Rc<Self>, seat: Address, all: ForwardAll) -> Vec<Option<Bytes>> {
         if !self.is_seat(seat) {
             return Vec::new();
         }
-        let answer = async |(place, Forward { from, relay }): (usize, &Forward)| {
-            (place, self.dispatch(*from, relay, Way::Forwarded).await)
+        let answer = async |Forward { from, relay }: &Forward| {
+            self.agent
+                .host()
+                .timeout(ANSWER_WITHIN, self.dispatch(*from, relay, Way::Forwarded))
+                .await
+                .ok()?
         };
-        let mut waiting = FuturesUnordered::from_iter(all.0.iter().enumerate().map(answer));
-        // The time runs from the first, so that a slow read-index does not fail them all.
-        let first = futures::stream::iter(waiting.next().await);
-        let mut ready = first.chain(waiting.take_until(self.agent.host().sleep(ANSWER_WITHIN)));
-        let (mut answers, mut bytes) = (vec![None; all.0.len()], 0);
-        while let Some((place, answer)) = ready.next().await {
-            bytes += answer.as_ref().map_or(0, Bytes::len);
-            answers[place] = answer.filter(|_| bytes <= ANSWERS_BYTES_MAX);
-        }
-        answers
+        let mut bytes = 0;
+        let mut fits = |answer: &Bytes| {
+            bytes += answer.len();
+            bytes <= ANSWERS_BYTES_MAX
+        };
+        join_all(all.0.iter().map(answer))
+            .await
+            .into_iter()
+            .map(|it| it.filter(&mut fits))
+            .collect()
     }
 
     async fn dispatch(&self, from: Address, relay: &Relay, way: Way) -> Option<Bytes> {

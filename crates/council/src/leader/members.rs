@@ -68,23 +68,28 @@ impl Leader {
         state.needs_disk(node, counts) || plan::may_hold_last_copy(&state, &roster, node, counts)
     }
 
+    pub(super) fn hear_report(&self, node: NodeId, report: Report) -> Answer<()> {
+        self.check_life(report.life)?;
+        self.fences.borrow_mut().hear(node, report.have, &report.fenced, self.host().now());
+        if self.council.state().admits(node, report.stamp.disk).is_ok() {
+            self.roster.borrow_mut().hear(node, report);
+        }
+        Ok(())
+    }
+
     pub async fn report(
         self: Rc<Self>,
         node: NodeId,
         report: Report,
     ) -> Answer<Result<Briefing, Unwelcome>> {
-        self.check_life(report.life)?;
-        let (have, supplied, disk) = (report.have, report.supplied, report.stamp.disk);
-        self.fences.borrow_mut().hear(node, have, &report.fenced, self.host().now());
-        if self.council.state().admits(node, disk).is_ok() {
-            self.roster.borrow_mut().hear(node, report);
-        }
+        let (have, disk) = (report.version(), report.stamp.disk);
+        self.hear_report(node, report)?;
         self.confirm().await?;
         let state = self.council.state();
-        let is_seat = state.map().council.members.iter().any(|seat| seat.node == node);
+        let is_seat = state.map().council.has_member(node);
         Ok(state.admits(node, disk).map(|()| Briefing {
             leader: self.host().node(),
-            update: state.history.since(have.max(supplied)),
+            update: state.history.since(have),
             wants_trios: self.roster.borrow().trios(node).is_none(),
             seat_counts: if is_seat { self.seat_counts() } else { Vec::new() },
             overdue: if is_seat { self.leases.borrow().overdue() } else { Vec::new() },

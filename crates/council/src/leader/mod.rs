@@ -14,6 +14,7 @@ mod nudges;
 mod policy;
 mod quotas;
 mod recovery;
+mod rounds;
 mod sessions;
 mod snapshots;
 mod status;

@@ -121,31 +121,58 @@ impl Leader {
         needs_window: bool,
     ) -> Answer<Renewal> {
         let (session, arrived) = (renew.session, self.host().now());
+        self.hear_renewal(node, &renew, arrived)?;
+        self.confirm().await?;
+        if !self.council.state().has_started(session) {
+            tracing::warn!(%session, "refused to renew a session that was never started");
+            return Err(NotLeader);
+        }
+        // Nothing is applied between noting the window and reading the map that opens it.
+        let mut opens_window = None;
+        self.council
+            .until(|state| {
+                opens_window = self.grant_renewal(session, arrived, needs_window, state.map());
+                opens_window.is_some()
+            })
+            .await;
+        Ok(Renewal {
+            opens_window: opens_window == Some(true),
+            update: self.council.state().history.since(renew.have),
+            usage: self.usage.get(),
+            spare: self.spare(),
+        })
+    }
+
+    pub(super) fn hear_renewal(&self, node: NodeId, renew: &Renew, arrived: Time) -> Answer<()> {
+        let session = renew.session;
         if session.node != node {
             tracing::warn!(%node, %session, "refused to renew another node's session");
             return Err(NotLeader);
         }
         self.leases.borrow_mut().hear(session, renew.acknowledged);
         self.laggards.borrow_mut().hear(node, renew.lag, arrived);
-        self.confirm().await?;
-        let exists = |state: &State| state.is_live(session) || state.map().has_expired(session);
-        if !exists(&self.council.state()) {
-            tracing::warn!(%session, "refused to renew a session that was never started");
-            return Err(NotLeader);
-        }
-        // Nothing is applied between noting the window and reading the map that opens it.
-        self.council
-            .until(|state| self.leases.borrow_mut().renew(session, arrived, state.map()))
-            .await;
+        Ok(())
+    }
+
+    /// Notes an answer with this map, and gives whether it opens a window. With nothing, the answer must wait for
+    /// the session's expiry.
+    pub(super) fn grant_renewal(
+        &self,
+        session: SessionId,
+        arrived: Time,
+        needs_window: bool,
+        map: &ClusterMap,
+    ) -> Option<bool> {
+        let mut leases = self.leases.borrow_mut();
+        leases.renew(session, arrived, map).then_some(())?;
         if needs_window {
-            self.leases.borrow_mut().open_window(session, arrived, self.council.state().map());
+            leases.open_window(session, arrived, map);
         }
-        Ok(Renewal {
-            opens_window: needs_window || gets_windows(self.council.state().map(), node),
-            update: self.council.state().history.since(renew.have),
-            usage: self.usage.get(),
-            spare: if self.host().level().get() >= room::LEVEL { self.spare.get() } else { 0 },
-        })
+        Some(needs_window || gets_windows(map, session.node))
+    }
+
+    pub(super) fn spare(&self) -> u64 {
+        if self.host().level().get() >= room::LEVEL { self.spare.get() } else { 0 }
     }
 
     pub async fn leave(self: Rc<Self>, node: NodeId, leave: Leave) -> Answer<()> {

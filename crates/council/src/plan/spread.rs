@@ -24,7 +24,7 @@ const SKEW_OF_DISK_MIN: f64 = 0.005;
 const GROWTH_ROUNDS: u32 = 300;
 /// Fewer arrivals than one in so many nodes, such as two that return to a thousand, leave the rest close enough to the
 /// mean. They are given trios, but are no reason to even out a skew that does not matter.
-const GROWTH_SHARE_MIN: usize = 25;
+const GROWTH_SHARE_MIN: usize = 50;
 /// With fewer bytes than this on the average node, there is nothing to even out.
 const FILL_MIN: f64 = (1 << 20) as f64;
 /// No node is given more trios than this for the sake of balance.

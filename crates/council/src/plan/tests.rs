@@ -652,7 +652,7 @@ fn files_that_come_and_go_on_nearly_empty_disks_move_nothing() {
 
 #[test]
 fn two_nodes_that_return_to_nearly_empty_disks_move_only_what_they_are_given() {
-    let mut model = Model::found(100, 0);
+    let mut model = Model::found(150, 0);
     let size = |trio: TrioId| (u64::from(trio.0).pow(2) % 7) << 20;
     model.sizes = model.map().trios.into_keys().map(|trio| (trio, size(trio))).collect();
     let away = [NodeId(11), NodeId(45)];

@@ -153,6 +153,10 @@ impl State {
             && !self.map().has_expired(session)
     }
 
+    pub fn has_started(&self, session: SessionId) -> bool {
+        self.is_live(session) || self.map().has_expired(session)
+    }
+
     pub fn seats(&self, group: GroupId) -> Option<&Seats> {
         match group {
             GroupId::Council => Some(&self.map().council),

@@ -16,7 +16,7 @@ use crate::{script::*, trust::session_of};
 
 pub const MOUNTS: u64 = 520;
 /// The method by which a seat passes them on.
-pub const FORWARD_ALL: u16 = 126;
+const FORWARD_ALL: u16 = 126;
 
 pub async fn gather(s: &Stage) -> Vec<NodeId> {
     let nodes = Vec::from_iter((0..MOUNTS).map(|_| s.add(None)));

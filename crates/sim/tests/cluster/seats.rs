@@ -20,10 +20,13 @@ use baton_world::{Envelope, Verdict, World};
 use futures::future::join;
 
 use crate::{
-    carriers::{FORWARD_ALL, MOUNTS, gather, keep_windows},
+    carriers::{MOUNTS, gather, keep_windows},
     script::*,
     trust::session_of,
 };
+
+/// The method by which a seat passes renewals on.
+const ROUND: u16 = 128;
 
 /// How many renewals each node gets in two seconds, while the packets that match are lost.
 async fn count_renewals(
@@ -46,8 +49,8 @@ async fn assert_shared_evenly(s: &Stage) {
     let (leader, mut counts) =
         (s.status().await.council_leader, count_renewals(s, |_| false).await);
     assert_eq!(counts.remove(&leader), Some(0));
-    assert!(counts.values().sum::<u64>() >= 5 * MOUNTS, "{counts:?}");
-    assert!(counts.values().all(|count| *count <= 5 * MOUNTS * 3 / 10), "{counts:?}");
+    let all = counts.values().sum::<u64>();
+    assert!(all >= 5 * MOUNTS && counts.values().all(|count| *count <= all * 3 / 10), "{counts:?}");
 }
 
 async fn followers(s: &Stage) -> Vec<NodeId> {
@@ -56,12 +59,12 @@ async fn followers(s: &Stage) -> Vec<NodeId> {
 }
 
 #[test]
-fn no_window_lapses_when_a_seat_dies_or_stops_or_all_batches_are_lost() {
+fn no_window_lapses_when_a_seat_dies_or_stops_or_all_rounds_are_lost() {
     play_once(0, async |s| {
         let nodes = gather(s).await;
         assert_shared_evenly(s).await;
 
-        s.intercept(Verdict::Drop, |it| it.method() == FORWARD_ALL);
+        s.intercept(Verdict::Drop, |it| it.method() == ROUND);
         keep_windows(s, &nodes, 2 * WINDOW).await;
         s.release();
         keep_windows(s, &nodes, 3 * WINDOW).await;
@@ -125,8 +128,9 @@ fn a_seats_late_answer_opens_no_window_that_a_change_has_not_waited_for() {
         assert_ne!(s.mount(reader).stat(file).await.unwrap().mode, 0o600);
         s.intercept(Verdict::Hold, move |it| it.to.node == reader);
         s.a.set_attr(file, SetAttr { mode: Some(0o600), ..SetAttr::default() }).await.unwrap();
-        let answers = s.world.held().into_iter().filter(|it| it.method() == Renew::METHOD);
-        assert!(answers.map(|it| s.world.inject(it)).count() > 0);
+        // The later answers are to renewals that were sent after the change.
+        let answer = s.world.held().into_iter().find(|it| it.method() == Renew::METHOD);
+        s.world.inject(answer.unwrap());
         s.world.sleep(MILLI).await;
         assert!(s.mount(reader).client().contact().is_none());
         s.release();
@@ -155,8 +159,9 @@ fn a_crowd_that_joins_slow_seats_costs_no_election_and_no_working_mount_its_sess
             s.world.set_packet_cost(seat, Role::Council, Duration::from_micros(250));
         }
         let leader = s.status().await.council_leader;
-        let nodes = Vec::from_iter((0..CROWD).map(|_| s.add(None)));
-        for turn in 0..40 {
+        let mut nodes = Vec::new();
+        for turn in 0..48 {
+            nodes.extend((nodes.len()..CROWD).take(CROWD / 8).map(|_| s.add(None)));
             let name = baton_sim::name(&format!("frame.{turn}"));
             s.within(2 * WINDOW, s.a.put(ROOT, &name, 0, text("x"))).await.unwrap();
             assert_eq!(s.status().await.council_leader, leader);

@@ -213,14 +213,20 @@ impl Filesystem {
             Some(keeper) if !keeper.is_up.get() && matches!(op, Op::GetAttr(_)) => {
                 let may_pass =
                     || keeper.is_up.get() || caller::is_from_process(request, process::id());
-                let passed =
-                    Box::pin(self.host().timeout(PATIENCE, keeper.changed.until(may_pass)));
-                passed.await.map_err(|_| {
-                    tracing::warn!(
-                        "EIO: the tree's root has been out of reach since it was mounted"
-                    );
-                    Errno::IO
-                })
+                let mut patience = PATIENCE;
+                while Box::pin(self.host().timeout(patience, keeper.changed.until(may_pass)))
+                    .await
+                    .is_err()
+                {
+                    patience = PATIENCE.saturating_sub(self.client.since_start_advanced());
+                    if patience.is_zero() {
+                        tracing::warn!(
+                            "EIO: the tree's root has been out of reach since it was mounted"
+                        );
+                        return Err(Errno::IO);
+                    }
+                }
+                Ok(())
             }
             _ => Ok(()),
         }
