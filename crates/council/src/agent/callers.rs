@@ -25,6 +25,7 @@ const SEND_ON_EVERY: Duration = Duration::from_secs(5);
 const FIRST_CALL_TRIES: u32 = 4;
 /// A follower keeps more than its share for this long. The cause may be a seat's death, which the map shows by then.
 const EXCESS_FOR: Duration = Duration::from_secs(5);
+const NUDGE_LATENESS_MAX: Duration = Duration::from_millis(100);
 /// It keeps one part in this many beyond its share for good.
 const TOLERANCE: usize = 8;
 
@@ -138,8 +139,11 @@ impl Agent {
         seats
     }
 
-    /// Each has a connection to this seat, so nobody is dialled.
+    /// Each has a connection to this seat, so nobody is dialled. A seat that is behind would only fall further behind.
     pub(super) fn pass_nudge_on(&self, nudge: Nudge) {
+        if self.rpc.lateness() >= NUDGE_LATENESS_MAX {
+            return;
+        }
         let (now, record) = (self.host().now(), self.callers.0.borrow());
         for (caller, _) in record.served.iter().filter(|(_, at)| now - **at < GONE_AFTER) {
             self.rpc.cast(*caller, &nudge);

@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_host::{Either, Map, race};
-use baton_rpc::{Ration, Seed};
+use baton_rpc::{Rank, Ration, Seed};
 use baton_wire::{
     Address, Call, Cast, Level, NodeId, Role,
     council::{Join, Leave, Led, Nudge, Redirect, Relay, Renew, RenewWithWindow, ResignCouncil},
@@ -32,6 +32,8 @@ use crate::{
 const ELECTION_WAIT: Duration = Duration::from_millis(100);
 /// Longer than the leader holds a call, and shorter than the caller waits for us.
 pub(super) const FORWARD_WAIT: Duration = HOLD.saturating_add(Duration::from_millis(150));
+/// A caller that has no map yet waits up to this long for a seat.
+const ENTRY_AWAITED: Duration = HOLD.saturating_mul(8);
 /// A node with no seat points to the leader that answered it within this time.
 const HINT_AGE_MAX: Duration = Duration::from_secs(1);
 
@@ -51,6 +53,15 @@ const FOR_THE_REMOVED: [u16; 9] = [
 ];
 
 const ANYONE: &[Role] = &[Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
+
+/// Those who have joined come first, and then those who lack only the map. So a crowd is let in as fast as it can be served.
+fn rank(method: u16, is_first: bool) -> Rank {
+    match method {
+        Join::METHOD | CheckIn::METHOD | Register::METHOD => Rank::InTurn(ENTRY_AWAITED),
+        _ if is_first => Rank::First,
+        _ => Rank::AtOnce,
+    }
+}
 
 type Carry<C, T> = fn(Rc<Agent>, Address, C) -> LocalBoxFuture<'static, Led<T>>;
 
@@ -167,12 +178,18 @@ impl Agent {
 
         let routes = Rc::new(routes);
         let relayer = routes.clone();
-        self.rpc.serve(move |from, relay: Relay| relayer.clone().relay(from, relay));
+        self.rpc.serve_ranked(
+            |_, relay: &Relay| rank(relay.method, false),
+            move |from, relay: Relay| relayer.clone().relay(from, relay),
+        );
         let unpacker = routes.clone();
         self.rpc.serve(move |seat, round: Round| unpacker.clone().take_round(seat, round));
         let unpacker = routes.clone();
         self.rpc.serve(move |seat, all: ForwardAll| unpacker.clone().take_batch(seat, all));
-        self.rpc.serve(move |seat, forward: Forward| routes.clone().take_forward(seat, forward));
+        self.rpc.serve_ranked(
+            |_, it: &Forward| rank(it.relay.method, false),
+            move |seat, forward: Forward| routes.clone().take_forward(seat, forward),
+        );
         let agent = self.clone();
         self.rpc.serve(move |from, ResignCouncil| agent.clone().resign(from));
 
@@ -356,7 +373,8 @@ impl Routes {
             }
         };
         let direct = serve.clone();
-        self.agent.rpc.serve(move |from, request| direct(from, request, Way::Direct));
+        let rank = move |_, request: &C| rank(C::METHOD, is_first(request));
+        self.agent.rpc.serve_ranked(rank, move |from, request| direct(from, request, Way::Direct));
         let level = self.agent.host().level().clone();
         let route = move |from, request: &[u8], way| {
             let reply = serve(from, Level::decode(request).ok()?, way);
