@@ -1,6 +1,6 @@
 # The council of 1,000 nodes kept losing its leader
 
-**Fix.** [The other seats now answer a crowd](../../decisions/speed/seats-that-answer-for-the-leader.md), and [a node's return moves little](two-nodes-that-return-moved-data-everywhere.md). A seat logs the end of its term.
+**Fix.** [The other seats now answer a crowd](../../decisions/speed/seats-that-answer-for-the-leader.md), and [a node's return moves little](two-nodes-that-return-moved-data-everywhere.md).
 A new mount waits for a shard for as long as others are getting leaders, for up to two minutes (`client/src/patience.rs`).
 
 **Tests.** `scale::slow_seats_found_and_restart_a_crowd_under_one_leader_that_sends_each_node_little` in `council`, and `seats::` in the simulator.

@@ -219,7 +219,6 @@ impl Agent {
                 leader.carry_out_duties().await;
             };
             race(group.changed().until(|| group.leading() != Some(term)), lead).await;
-            tracing::info!(term, led_for = ?leader.tenure(), successor = ?group.leader(), "the council's term has ended");
             self.set_leader(None);
         }
     }
