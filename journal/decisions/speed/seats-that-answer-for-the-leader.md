@@ -11,7 +11,7 @@ So there was no hot spot to mend. The leader paid for a connection, a task and t
 
 It applies from level 10, in a cluster of over 512 nodes (`ClusterMap::is_crowded`).
 
-- **Every seat answers as if it led** (`council/src/agent/carrying.rs`). It gathers renewals and reports for 10 to 50 ms, and asks the leader about them in one `Round`. Other calls go singly, over the same connection.
+- **Every seat answers as if it led** (`council/src/agent/carrying.rs`). It gathers renewals and reports for 10 to 50 ms, and asks the leader about them in one `Round`. Other calls go singly, 48 of a kind at a time, over the same connection.
 - **The leader sends each change once for each round.** The seat brings each caller to exactly the leader's version from its own replica. It must not go further, since a revocation reuses a notice that the leader has not shown the mount.
 - **The leader sends callers away** (`callers.rs`), with the redirect that they already follow. They stay with the seat that answers, so an election moves only a quarter of them, 2 s later. Whoever comes straight back is served, so a mount needs to reach only one seat.
 - **Each seat nudges its own callers,** so nobody is dialled. While changes keep coming, the gap between nudges doubles three times, and a mount acknowledges early only if it was nudged.
@@ -40,6 +40,7 @@ The changes to nudges, patience and the history came with the first step, and we
 - **Batches of encoded calls,** as [at level 9](renewals-in-batches.md), with the seat's version put into each. The commit "Have the council's other seats answer a crowd" has it. Each call still cost the leader a task and a timer, about 20 µs, and each answer repeated the latest changes. The later the leader was, the more of those there were.
 - **Sending a caller on at its first renewal.** One that a broken seat had just turned away then lost its window at the next. Now the leader serves it once first.
 - **Sending a new caller on only once.** Seats turn callers away while they start, so the leader still sent 94 whole maps as 520 nodes were founded.
+- **Passing on every single call.** In the simulator, 1,250 joiners who asked again each 0.5 s kept a slow leader over 0.45 s late, so every answer came after its seat had given up. 291 of 1,500 had a session after 22 s. With the bound, all had one after 10.
 - **Not built: a mount takes the map from its own agent.** It would halve the seats' bytes at founding, but does nothing for workstations.
 
 ## The costs

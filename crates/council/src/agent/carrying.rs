@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Time, race};
+use baton_host::{Either, Gate, Map, Permit, Time, race};
 use baton_wire::{
     Address, Call, Level, NodeId,
     council::{Led, Redirect, Relay, Renew, RenewWithWindow, Renewal},
@@ -28,6 +28,11 @@ const GATHER_MIN: Duration = Duration::from_millis(10);
 const GATHER_MAX: Duration = Duration::from_millis(50);
 /// About a millisecond of the leader's work.
 const ROUND_MAX: usize = 512;
+/// How many calls of each kind a seat has at the leader. Without a bound, callers that ask again keep a late leader so
+/// late that every answer comes after its caller has given up.
+const FORWARDS_MAX: u64 = 48;
+/// This and [`FORWARD_WAIT`] end before the caller gives up.
+const PLACE_WAIT: Duration = Duration::from_millis(120);
 /// A seat that hears the leader's heartbeats and no answer for this long is cut off one way, and sends its callers there.
 const UNANSWERED_MAX: Duration = Duration::from_millis(800);
 // They still have a window then, although the last of their waits began just short of that.
@@ -44,6 +49,8 @@ type Gathered = ((NodeId, Regular), oneshot::Sender<Outcome>);
 pub(super) struct Carrying {
     gathered: RefCell<Vec<Gathered>>,
     last_round_took: Cell<Duration>,
+    /// By method, since some kinds are held for long.
+    places: RefCell<Map<u16, Gate>>,
     /// The leader that has stopped answering this seat, and since when.
     unanswered: Cell<Option<(NodeId, Time)>>,
 }
@@ -101,10 +108,22 @@ impl Agent {
         from: Address,
         request: &C,
     ) -> Led<T> {
+        let _place = self.await_place(C::METHOD).await.ok_or(Redirect::Working)?;
         let request = self.host().level().get().encode(request).into();
         let forward = Forward { from, relay: Relay { method: C::METHOD, request } };
         let answer = self.ask_leader(&forward, |answer| Level::decode(&answer?).ok()).await;
         answer.map(|(_, answer)| answer).inspect_err(|redirect| self.let_go(from, redirect))
+    }
+
+    /// Gives leave to pass a call on, or else nothing once the call has been held for long enough to be refused.
+    pub(super) async fn await_place(&self, method: u16) -> Option<Permit> {
+        let new = || Gate::new(FORWARDS_MAX);
+        let gate = self.carrying.places.borrow_mut().entry(method).or_insert_with(new).clone();
+        let place = self.host().timeout(PLACE_WAIT, gate.enter(1)).await.ok();
+        if place.is_none() {
+            self.host().sleep(HOLD - PLACE_WAIT).await;
+        }
+        place
     }
 
     async fn ask_in_round(self: &Rc<Self>, from: Address, call: Regular) -> Outcome {

@@ -394,6 +394,12 @@ impl Routes {
         if agent.may_batch(&forward.relay) {
             return agent.forward_in_batch(forward).await;
         }
+        // At level 9 a crowd's renewals come this way.
+        let is_bounded = rank(forward.relay.method, false) != Rank::AtOnce;
+        let _place = match is_bounded {
+            true => Some(agent.await_place(forward.relay.method).await?),
+            false => None,
+        };
         let deposed = agent.changed.until(|| agent.raft_leader() != Some(leader));
         match race(agent.rpc.call(leader, &forward, FORWARD_WAIT), deposed).await {
             Either::Left(reply) => reply.ok()?,
