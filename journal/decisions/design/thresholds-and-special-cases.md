@@ -26,6 +26,7 @@ The daemon fetches TTLs only where they will pay:
 
 - **What.** First come popular small files that another node has changed. Then come the rest of the chunk, and the other children of each directory above the file.
   Those children are fetched only if their first chunks add up to under 8 MiB for each child that has had a miss or a right guess.
+  Subdirectories that have had one are fetched whole if there are several, of under 16 MiB on average.
 - **When.** It runs in programs' pauses. A wait for a write is no pause. It also runs, two pieces at a time, while a single reader waits for a store over 1 ms away, unless a fetch has been late in the last second. It slows to a trickle when three in a row are.
 
 ## When work goes to another thread

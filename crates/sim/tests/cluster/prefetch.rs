@@ -54,6 +54,27 @@ fn a_tree_is_prefetched_only_once_enough_of_its_branches_have_been_missed_in() {
 }
 
 #[test]
+fn directories_that_one_miss_does_not_reach_all_of_speak_for_each_other() {
+    play_once(0, async |s| {
+        let (top, mut files) =
+            (s.a.make(ROOT, &name("top"), Kind::Dir, 0).await.unwrap(), Vec::new());
+        for dir in ["a", "b"] {
+            let dir = s.a.make(top, &name(dir), Kind::Dir, 0).await.unwrap();
+            for file in ["0", "1", "2", "3"] {
+                let file = s.a.put(dir, &name(file), 0, vec![7; 3 << 20].into()).await.unwrap();
+                files.push((dir, file));
+            }
+        }
+        s.world.sleep(10 * SECOND).await;
+        for dir in [top, files[0].0, files[4].0] {
+            s.b.list(dir).await.unwrap();
+        }
+        assert_eq!(prefetched_after(s, files[0].1).await, 0);
+        assert!(prefetched_after(s, files[4].1).await > 60);
+    });
+}
+
+#[test]
 fn prefetch_leaves_a_file_that_is_being_written_alone() {
     play_once(0, async |s| {
         let files = tree(s, 3, 200 << 10).await;
