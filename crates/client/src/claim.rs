@@ -85,6 +85,10 @@ impl File {
         self.claims.get().written_back
     }
 
+    pub(crate) fn note_written_back(&self) {
+        self.with_claims(|it| it.written_back += 1);
+    }
+
     pub(crate) fn is_yielding(&self) -> bool {
         self.claims.get().is_yielding
     }
@@ -159,10 +163,8 @@ impl<'a> WriteBack<'a> {
 
 impl Drop for WriteBack<'_> {
     fn drop(&mut self) {
-        self.0.with_claims(|it| {
-            it.write_backs -= 1;
-            it.written_back += 1;
-        });
+        self.0.with_claims(|it| it.write_backs -= 1);
+        self.0.note_written_back();
     }
 }
 
@@ -284,6 +286,9 @@ impl Client {
 
     async fn tell_disowned(&self, ino: Ino, number: u64) {
         let Some(session) = self.session_id() else { return };
+        if let Some(file) = self.file_if_open(ino) {
+            file.changed.until(|| file.owes_nothing_for_pages()).await;
+        }
         while self.session_is(session)
             && self.ask(ino.shard(), Query::Disown { ino, number }).await.is_err()
         {
@@ -347,11 +352,12 @@ impl Client {
     }
 
     async fn finish_write_backs(&self, file: &Rc<File>) {
-        file.until_claims(|it| it.write_backs == 0).await;
+        file.until_claims(|it| it.write_backs == 0 && file.owes_nothing_for_pages()).await;
         file.exclusion.take();
         // Otherwise the rival would wait for the write token, and meanwhile lose the pages to us again.
         self.give_back(file);
-        file.changed.until(|| file.buffer.borrow().as_ref().is_none_or(|it| !it.returning)).await;
+        let is_back = || file.buffer.borrow().as_ref().is_none_or(|it| !it.returning);
+        file.changed.until(|| is_back() && file.unlogged_losses.get() == 0).await;
     }
 
     async fn stop_reads(&self, file: &File) {

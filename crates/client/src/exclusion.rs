@@ -47,7 +47,7 @@ impl Client {
         if !self.0.kernel.hides_stores(file.ino) {
             return Ok(None);
         }
-        let _turn = file.turn.enter(1).await;
+        let _turn = self.take_turn(file).await?;
         self.hold_for_pages(file).await.map(Some)
     }
 

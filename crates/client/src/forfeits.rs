@@ -6,8 +6,8 @@
 //! A mount that has itself written to the file takes an error for the loss of its own writes, so it is spared a
 //! needless one. No mount leaves a write in its buffer while another has the file open for writing, and a write token
 //! that is forfeited meanwhile has therefore lost nothing. It is told of tokens from before its `open`, or from while it
-//! was out of touch, unless it appends: it would add its record again. It is not told of pages, since a mount that only
-//! reads through a descriptor that can write has those too.
+//! was out of touch, unless it appends: it would add its record again. It is told of pages only if their owner has said that it
+//! has dropped stores, since a mount that only reads through a descriptor that can write has pages too.
 
 use baton_wire::{
     Errno, Ino,
@@ -95,7 +95,8 @@ impl Open {
 
 impl Client {
     /// A mount knows better than the shard what its own node has lost.
-    pub(crate) fn note_forfeits(&self, file: &File, Forfeits { count, last }: Forfeits) {
+    pub(crate) fn note_forfeits(&self, file: &File, forfeits: Forfeits) {
+        let Forfeits { count, last, last_known } = forfeits;
         let mut seen = file.forfeits.get();
         if seen.count.unwrap_or(0) < count {
             file.review_later();
@@ -103,7 +104,9 @@ impl Client {
         if seen.count.is_some_and(|it| it < count) && last != Some(self.0.host.node()) {
             seen.rises += 1;
             let has_objected = file.writers.get() > 0 && seen.is_heeded && !self.has_lost_touch();
-            if !has_objected && self.0.host.level().get() >= Forfeits::WRITERS_LEVEL {
+            if !has_objected && self.0.host.level().get() >= Forfeits::WRITERS_LEVEL
+                || seen.count < Some(last_known)
+            {
                 seen.owed_to_writers = seen.rises;
             }
         }

@@ -130,6 +130,7 @@ impl Client {
                 || file.may_have_lock_token()
         };
         files.iter().all(|file| file.buffer.borrow().is_none() && !is_unlocking(file))
+            && files.iter().all(|file| file.owes_nothing_for_pages())
             && !files.iter().any(|file| file.is_taken_for_closed())
             && self.0.channels.borrow().values().all(|it| it.done_below() == it.next_seq())
     }

@@ -67,7 +67,7 @@ impl Client {
     /// Takes the file's write token, however many rivals there are.
     pub async fn hold(&self, ino: Ino) -> Result<Hold> {
         let file = self.file(ino);
-        let _turn = file.turn.enter(1).await;
+        let _turn = self.take_turn(&file).await?;
         self.hold_in_turn(&file).await
     }
 

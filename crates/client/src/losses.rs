@@ -4,8 +4,10 @@
 //! next `fsync` on any later handle, until some `fsync` has reported it. Nothing else uses that up, even if it
 //! reports the loss too: the kernel also flushes at an exit, `dup2` or `exec`, and throws the result away.
 
+use std::rc::Rc;
+
 use baton_host::Map;
-use baton_wire::{Errno, Ino, timing::KEEP_ALIVE_EVERY};
+use baton_wire::{Errno, Ino, SessionId, shard::Change, timing::KEEP_ALIVE_EVERY, token::Forfeits};
 
 use crate::{
     Client, Result,
@@ -78,6 +80,12 @@ impl Open {
 impl File {
     pub(crate) fn has_unsaved_writes(&self) -> bool {
         self.buffer.borrow().as_ref().is_some_and(|it| it.committed < it.batch_count())
+            || self.has_kept_stores()
+    }
+
+    /// Until then the shard must go on naming this mount as the owner, so that another's `fsync` asks it.
+    pub(crate) fn owes_nothing_for_pages(&self) -> bool {
+        !self.has_kept_stores() && self.unlogged_losses.get() == 0
     }
 }
 
@@ -85,10 +93,37 @@ impl Client {
     /// Stores into a mapping have been dropped before they reached the buffer.
     pub fn lose_writes(&self, ino: Ino, cause: Errno) {
         let file = self.file(ino);
-        self.0.files.borrow().spare_all_but(&file, |open| open.access.read);
-        self.note_loss(ino, cause);
-        self.0.kernel.changed(ino);
-        self.0.kernel.dropped_writes(ino);
+        self.lose_stores_of(&file, cause, file.last_grant().map(|grant| grant.session));
+    }
+
+    /// `owner` is the session that had their pages.
+    pub(crate) fn lose_stores_of(&self, file: &Rc<File>, cause: Errno, owner: Option<SessionId>) {
+        self.0.files.borrow().spare_all_but(file, |open| open.access.read);
+        self.note_loss(file.ino, cause);
+        owner.inspect(|session| self.log_loss(file, *session));
+        self.0.kernel.changed(file.ino);
+        self.0.kernel.dropped_writes(file.ino);
+    }
+
+    /// Has the shard count a loss of stores, for other nodes' `fsync`. It counts the end of a session by itself.
+    pub(crate) fn log_loss(&self, file: &Rc<File>, session: SessionId) {
+        if !self.session_is(session) || self.0.host.level().get() < Forfeits::KNOWN_LEVEL {
+            return;
+        }
+        if file.unlogged_losses.replace(file.unlogged_losses.get() + 1) > 0 {
+            return;
+        }
+        let file = file.clone();
+        self.spawn(|client| async move {
+            // One entry serves all the losses that came before it.
+            while let losses @ 1.. = file.unlogged_losses.get() {
+                if let Some(session) = client.session_id() {
+                    client.insist(session, file.ino, Change::LoseStores { ino: file.ino }).await;
+                }
+                file.unlogged_losses.update(|unlogged| unlogged - losses);
+            }
+            file.changed.notify();
+        });
     }
 
     /// The same for writes of which the kernel knows nothing, since they went with an earlier mount.

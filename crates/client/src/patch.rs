@@ -13,8 +13,8 @@ use baton_wire::{
 use bytes::Bytes;
 
 use crate::{
-    Client, Handle, Hold, Result, claim::WriteBack, commit::Place, files::Open, room::Source,
-    runs::Runs,
+    Client, Handle, Hold, Result, claim::WriteBack, commit::Place, files::Open, kept::Patch,
+    room::Source, runs::Runs,
 };
 
 /// The most runs that are committed as they are.
@@ -27,7 +27,7 @@ const TRIES: usize = 8;
 
 impl Client {
     /// Writes those bytes of `after` that differ from `before`, and fills holes. It never lengthens the file: bytes
-    /// beyond its end have been truncated away since the copy was made.
+    /// beyond its end have been truncated away since the copy was made. In an outage they are [kept](crate::kept).
     pub async fn patch(
         &self,
         handle: Handle,
@@ -47,10 +47,34 @@ impl Client {
         }
         let file = &open.file;
         let _write_back = WriteBack::begin(file);
-        let _turn = file.turn.enter(1).await;
+        let turn = file.turn.enter(1).await;
+        let session = self.0.bound_to.get().or(self.session_id()).ok_or(Errno::IO)?;
+        if !file.has_kept_stores() {
+            match self.lay_patch(&open, offset, before, after.clone()).await {
+                Err(error) if self.may_yet_save(&open, session, error) => {}
+                outcome => return outcome,
+            }
+        }
+        open.check()?;
+        // A copy, so that no more of the request's memory is kept than is counted.
+        let (before, after) = (before.to_vec(), Bytes::copy_from_slice(&after));
+        self.keep(session, Patch { open: open.clone(), offset, before, after });
+        drop(turn);
+        self.await_room_to_keep(file).await;
+        Ok(())
+    }
+
+    pub(crate) async fn lay_patch(
+        &self,
+        open: &Open,
+        offset: u64,
+        before: &[u8],
+        after: Bytes,
+    ) -> Result<()> {
+        let file = &open.file;
         // Zeros that are stored over a hole change no byte, but must take room, or overwriting them would.
         let fills_holes = before.iter().zip(&after[..]).any(|(old, new)| old | new == 0)
-            && self.has_holes(&open, offset..offset + after.len() as u64).await?;
+            && self.has_holes(open, offset..offset + after.len() as u64).await?;
         let differs = |(old, new): (&u8, &u8)| old != new || fills_holes;
         let Some(first) = before.iter().zip(&after[..]).position(differs) else { return Ok(()) };
         let last = before.iter().zip(&after[..]).rposition(differs).unwrap_or(first);
@@ -69,21 +93,21 @@ impl Client {
             && !fills_holes
             && (is_through || is_small)
             && (is_through
-                || self.admit(&open, after.len(), Source::Mapping, may_acquire).await?.is_none())
+                || self.admit(open, after.len(), Source::Mapping, may_acquire).await?.is_none())
         {
-            return self.commit_runs(&open, span.start, &after, runs).await;
+            return self.commit_runs(open, span.start, &after, runs).await;
         }
         for _ in 0..TRIES {
             let hold = self.hold_for_pages(file).await?;
             // Within one session the pages pass on only by a yield, which waits for this.
             if file.last_grant().is_some_and(|grant| !self.session_is(grant.session)) {
-                self.commit_stores(&open, &Runs::default()).await?;
+                self.commit_stores(open, &Runs::default()).await?;
             }
-            if self.buffer_merged(&open, &hold, span.start, before, &after).await? {
+            if self.buffer_merged(open, &hold, span.start, before, &after).await? {
                 if is_through {
                     drop(hold);
                     self.give_back(file);
-                    self.drain(file).await?;
+                    self.drain_buffer(file).await?;
                 }
                 return open.check();
             }
@@ -127,7 +151,7 @@ impl Client {
         places: Vec<Range<usize>>,
     ) -> Result<()> {
         let (file, ino) = (&open.file, open.file.ino);
-        self.drain(file).await?;
+        self.drain_buffer(file).await?;
         let (size, mut runs) = (self.stat(ino).await?.size, Runs::default());
         for place in places {
             let (offset, data) = (offset + place.start as u64, Data::Inline(bytes.slice(place)));
@@ -170,7 +194,7 @@ impl Client {
         let file = &open.file;
         let memory = self.admit(open, after.len(), Source::Mapping, false).await?;
         if memory.is_none() {
-            self.drain(file).await?;
+            self.drain_buffer(file).await?;
         }
         // The buffer is copied first. If it is committed meanwhile, the extents found next may lack
         // it, but the copy does not.

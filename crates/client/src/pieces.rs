@@ -53,7 +53,7 @@ impl Client {
             return Err(Errno::INVAL);
         }
         let file = &open.file;
-        let _turn = file.turn.enter(1).await;
+        let _turn = self.take_turn(file).await?;
         if !file.is_kept_for_call() {
             self.end_call(file.ino);
             file.call.replace(Some(self.hold_in_turn(file).await?));

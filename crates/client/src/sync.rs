@@ -144,6 +144,7 @@ impl Client {
             while self.drain(&file).await.is_err() {
                 file.changed.wait().await;
             }
+            file.changed.until(|| file.unlogged_losses.get() == 0).await;
             let failure = (file.losses() > losses).then(|| file.losses.get().1);
             file.store_saves.update(|it| StoreSaves { done: wanted, failure, ..it });
             file.changed.notify();

@@ -49,6 +49,23 @@ fn another_nodes_fsync_does_not_succeed_with_such_a_store_dropped() {
 }
 
 #[test]
+fn an_msync_fails_in_an_outage_and_succeeds_after_it() {
+    let cluster = Cluster::up();
+    let here = cluster.mount(NODE).join("file");
+    fs::write(&here, [0xff; 65536]).unwrap();
+    let (file, daemons) = (updater(&here), [0, 1, 2].map(|node| cluster.pid(node)));
+    let mapping = Mapping::to_write(&file, 65536);
+    (0..65536).step_by(8).for_each(|offset| mapping.store(offset, 1));
+    daemons.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
+    let during = file.sync_all();
+    daemons.iter().for_each(|pid| signal(*pid, libc::SIGCONT));
+    assert_eq!(during.unwrap_err().raw_os_error(), Some(libc::EIO));
+    within(PATIENT, || fs::write(cluster.mount(NODE).join("back"), "").ok());
+    mapping.sync();
+    assert_eq!(fs::read(cluster.mount(3).join("file")).unwrap(), 1_u64.to_ne_bytes().repeat(8192));
+}
+
+#[test]
 fn a_pause_that_is_long_over_does_not_make_another_mappers_death_an_error() {
     let cluster = Cluster::up_with(&["--mounts", "7"]);
     let [here, there] = [5, 6].map(|node| cluster.mount(node).join("file"));

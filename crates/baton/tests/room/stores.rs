@@ -37,6 +37,26 @@ assert mmap.mmap(scene, 0, mmap.MAP_PRIVATE | mmap.MAP_POPULATE, mmap.PROT_READ)
     ));
 }
 
+#[test]
+fn another_nodes_fsync_fails_once_for_stores_that_found_no_room() {
+    nearly_full().sh(&format!(
+        r#"{FILL}
+        truncate -s 8M mnt/0/frame
+        fill
+        timeout -s KILL 120 python3 -c 'import errno, mmap, os
+peer, pages = os.open("mnt/1/frame", os.O_RDONLY), mmap.mmap(os.open("mnt/0/frame", os.O_RDWR), 0)
+try:
+    for at in range(0, len(pages), 1 << 16):
+        pages[at : at + (1 << 16)] = os.urandom(1 << 16); pages.flush()
+except OSError as error: assert error.errno == errno.ENOSPC, error
+else: raise AssertionError("no store was dropped")
+try: os.fsync(peer)
+except OSError as error: assert error.errno == errno.EIO, error
+else: raise AssertionError("fsync succeeded without the stores")
+os.fsync(peer)'"#
+    ));
+}
+
 /// If a fault is refused, `mmap` tries it again for ever.
 #[test]
 fn a_sparse_file_can_be_populated_at_a_full_quota() {

@@ -147,7 +147,10 @@ impl Filesystem {
         };
         // The first check only spares the wait. A mount that has been away learns its fate in it.
         check()?;
-        let session = self.client.session().await?;
+        let session = match author {
+            Author::Mapping(_) => Box::pin(self.client.session_for_stores(request.ino)).await?,
+            _ => self.client.session().await?,
+        };
         check()?;
         match author {
             Author::Caller => self.check_caller(request, None).await?,

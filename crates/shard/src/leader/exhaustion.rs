@@ -31,6 +31,7 @@ impl Leader {
             Change::Acquire { .. }
             | Change::Demand { .. }
             | Change::Release { .. }
+            | Change::LoseStores { .. }
             | Change::CancelLock { .. } => true,
             _ => false,
         }

@@ -3,7 +3,7 @@
 //! The release of a session touches no inode. So its write token, or its pages, count where they are found, until
 //! the entry that clears them away adds them to the record.
 
-use baton_wire::{Ino, SessionId, token::Forfeits};
+use baton_wire::{Errno, Ino, SessionId, token::Forfeits};
 
 use super::{draft::Draft, inode::Inode, records::Records};
 
@@ -25,6 +25,16 @@ impl Draft<'_> {
         {
             inode.forfeits.add(loser);
         }
+    }
+
+    pub(super) fn lose_stores(&mut self, ino: Ino, loser: SessionId) -> Result<(), Errno> {
+        if self.records.table.level() < Forfeits::KNOWN_LEVEL {
+            return Err(Errno::INVAL);
+        }
+        let forfeits = &mut self.amend(ino)?.forfeits;
+        forfeits.add(loser);
+        forfeits.last_known = forfeits.count;
+        Ok(())
     }
 
     /// Call it with the writer or owner that the inode has just stopped naming.

@@ -67,6 +67,7 @@ impl Filesystem {
             Box::pin(self.clear_for_stores(ino)).await;
         }
         if !is_retrieval
+            && !self.client.has_kept_stores(ino)
             && self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true)
         {
             // A write-back is all that `munmap` waits for. But the supervisor's purge may be waiting too.
