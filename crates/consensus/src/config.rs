@@ -22,7 +22,7 @@ pub struct Config {
     /// A checkpoint also starts about this long after the last, if anything has changed.
     pub checkpoint_every: Duration,
     /// How much of a group's log its leader keeps in memory for a follower that has fallen behind.
-    /// One that is further behind gets a snapshot.
+    /// One that is further behind gets a snapshot, and several times as much is kept for it after that.
     pub catch_up_bytes: u64,
     /// The most that the log and the state file each keep allocated beyond what they have written.
     pub allocated_ahead: u64,

@@ -125,6 +125,10 @@ impl Log {
         is_sound.then_some(()).ok_or_else(|| Error::corrupt("a replica's log contradicts itself"))
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn last_index(&self) -> u64 {
         self.trimmed.index + self.entries.len() as u64
     }

@@ -5,6 +5,7 @@
 //! copy counts towards a majority only once it is synced (I1). A follower's acknowledgement goes to
 //! the store with its entries, and is sent by the thread that has synced them.
 
+mod catch_up;
 mod elections;
 mod endings;
 mod forks;
@@ -95,6 +96,7 @@ pub(crate) struct Node {
     wants_answers: bool,
     hand_over_began: u64,
     congested_ticks: u64,
+    catch_ups: catch_up::CatchUps,
     thrift: Thrift,
 }
 
@@ -157,6 +159,7 @@ impl Node {
             wants_answers: true,
             hand_over_began: 0,
             congested_ticks: 0,
+            catch_ups: Default::default(),
             thrift: Thrift::default(),
             host,
             store,
@@ -348,16 +351,5 @@ impl Node {
             self.held.pop_front();
         }
         self.held.push_back((needs, envelope));
-    }
-
-    /// Bounds the entries in memory. The store has its own copy until the next checkpoint.
-    fn trim(&mut self) {
-        let allowance = self.store.config.catch_up_bytes;
-        let (needed_after, is_shipping) = self.slowest_follower();
-        let mut log = self.stored.log.borrow_mut();
-        // Every replica keeps a little, since it may be leading a slower one in a moment.
-        log.trim(needed_after, allowance / 32);
-        // A snapshot is wasted if the entries after it are gone by the time it has arrived.
-        log.trim(u64::MAX, if is_shipping { allowance * 8 } else { allowance });
     }
 }

@@ -256,8 +256,8 @@ impl<O> Reign<O> {
     }
 
     fn submit(&mut self, node: &mut Node) {
-        let count =
-            if self.queued.is_empty() { 0 } else { self.queued.len().min(node.room() as usize) };
+        let room = if self.queued.is_empty() { 0 } else { node.room() as usize };
+        let count = node.admit(self.queued.iter().take(room).map(|(it, _)| it.len() as u64));
         if count > 0 {
             let commands = self.queued.iter().take(count);
             let first = node.append(commands.map(|(bytes, _)| Content::Command(bytes.clone())));

@@ -107,6 +107,7 @@ impl<M: Machine> Engine<M> {
         let mut outgoing = transfers.outgoing.borrow_mut();
         if outgoing.get(&to).is_some_and(|outgoing| outgoing.attempt == attempt) {
             outgoing.remove(&to);
+            replica.node.borrow_mut().end_of_snapshot(to, arrived);
             if replica.node.borrow().is_shipping_to(to, term) {
                 replica.node.borrow_mut().shipped(to, arrived);
             }
@@ -122,14 +123,17 @@ impl<M: Machine> Engine<M> {
     ) -> Option<()> {
         let view = Arc::new(replica.stored.table.view());
         let applied = replica.stored.log.borrow().applied.clone();
+        replica.node.borrow_mut().begin_catch_up(to, applied.last.index);
         let mut after: Option<Bytes> = None;
         for number in 0.. {
             let (view, bytes) = (view.clone(), self.store.config.piece_bytes);
             let reading = self.host().blocking(move || view.piece(after.as_deref(), bytes));
             let (pairs, is_last) = self.store.health.check(reading.await)?;
             after = pairs.last().map(|(key, _)| key.clone());
+            let size = pairs.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
             let completes = is_last.then(|| applied.clone());
             self.send_piece(replica, to, term, Piece { attempt, number, pairs, completes }).await?;
+            replica.node.borrow_mut().note_piece_sent(to, size);
             if is_last {
                 break;
             }

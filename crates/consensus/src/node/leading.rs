@@ -118,13 +118,10 @@ impl Node {
         self.congested_ticks >= CONGESTED_TICKS
     }
 
-    /// The index after which some follower needs entries, and whether one is getting a snapshot.
-    pub(super) fn slowest_follower(&self) -> (u64, bool) {
+    /// The index after which some follower needs entries.
+    pub(super) fn slowest_follower(&self) -> u64 {
         let peers = self.raw.raft.prs().iter().filter(|_| self.is_leader());
-        peers.fold((u64::MAX, false), |(after, is_shipping), (_, peer)| {
-            let needs_after = peer.matched.max(peer.pending_snapshot);
-            (after.min(needs_after), is_shipping || peer.state == ProgressState::Snapshot)
-        })
+        peers.map(|(_, peer)| peer.matched.max(peer.pending_snapshot)).min().unwrap_or(u64::MAX)
     }
 
     pub(super) fn keeps_up(&self, peer: u64) -> bool {

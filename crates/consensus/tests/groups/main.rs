@@ -1,5 +1,6 @@
 //! Whole groups in the simulator.
 
+mod catching_up;
 mod chaos;
 mod cluster;
 mod disks;
