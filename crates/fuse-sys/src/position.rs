@@ -6,11 +6,18 @@
 use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
     thread,
+    time::Duration,
 };
 
 use rustix::fs::{SeekFrom, seek};
 
-use crate::processes::{Descriptor, forget_descriptors};
+use crate::{
+    processes::{Descriptor, forget_descriptors},
+    stack,
+};
+
+const PAUSE_MIN: Duration = Duration::from_micros(50);
+const PAUSE_MAX: Duration = Duration::from_millis(10);
 
 /// What is to be done for one call.
 #[derive(Clone, Default)]
@@ -61,7 +68,7 @@ impl Correction {
             drop(state);
             let _is_awaited = sender.send(());
             // A thread that has been interrupted stops before it takes any signal, so none is lost here.
-            await_stop()?;
+            await_stop(caller)?;
             let ends = {
                 let mut state = correction.state();
                 state.is_over = true;
@@ -75,6 +82,7 @@ impl Correction {
             }
             // The program's own `close` must be the last.
             drop(copy);
+            // That fails for a frozen caller, which the end of this thread lets go.
             trace(libc::PTRACE_DETACH, caller)
         });
         match is_caught.recv() {
@@ -93,16 +101,25 @@ fn trace(request: impl Into<i64>, thread: u32) -> Option<()> {
     (outcome == 0).then_some(())
 }
 
-/// Waits for the one thread that this one traces. `None` if that has ended instead.
+/// Waits until the one thread that this one traces has left its call, and cannot go on. `None` if it has ended instead.
 ///
-/// It names no id: another thread's `execve` takes the main thread's, and a wait for that id is then never woken.
-fn await_stop() -> Option<()> {
-    let mut status = 0;
-    // SAFETY: it only writes the status.
-    while unsafe { libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD) } < 0 {
-        (std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted).then_some(())?;
+/// The freezer of cgroup v1 takes a thread before it can stop, and for any length of time. That serves as well.
+///
+/// The wait names no id: another thread's `execve` takes the main thread's, and that id would then never be reported.
+fn await_stop(caller: u32) -> Option<()> {
+    let (mut status, mut pause) = (0, PAUSE_MIN);
+    loop {
+        // SAFETY: it only writes the status.
+        match unsafe {
+            libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD | libc::WNOHANG)
+        } {
+            ..0 => return None,
+            0 if pause == PAUSE_MAX && stack::is_frozen_between_calls(caller) => return Some(()),
+            0 => thread::sleep(pause),
+            1.. => return libc::WIFSTOPPED(status).then_some(()),
+        }
+        pause = (pause * 2).min(PAUSE_MAX);
     }
-    libc::WIFSTOPPED(status).then_some(())
 }
 
 #[cfg(test)]
@@ -110,7 +127,6 @@ mod tests {
     use std::{
         io::{Read, Write},
         process::{Command, Stdio},
-        time::Duration,
     };
 
     use super::*;
@@ -133,7 +149,7 @@ time.sleep(100)";
         thread::spawn(move || {
             trace(libc::PTRACE_SEIZE, id).unwrap();
             stdin.write_all(b".").unwrap();
-            sender.send(await_stop())
+            sender.send(await_stop(id))
         });
         assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok(None));
         assert!(program.wait().unwrap().success());

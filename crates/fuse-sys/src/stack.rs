@@ -346,6 +346,12 @@ pub fn waits_at_end_of_write(thread: Subject) -> Seen<bool> {
         && thread.read("stack")? == stack)
 }
 
+/// Whether a freezer has taken the thread on its way out of the kernel.
+pub fn is_frozen_between_calls(thread: u32) -> bool {
+    caller::read(thread, "stack")
+        .is_some_and(|it| it.contains(" __refrigerator+") && it.contains(" get_signal+"))
+}
+
 pub fn is_yielding(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(|stack| stack.contains("sched_yield"))
 }

@@ -54,6 +54,16 @@ impl Cgroup {
         shell
     }
 
+    /// A group that the freezer of version 1 can [suspend](Self::freeze).
+    pub fn freezable() -> Option<Self> {
+        Self::new("freezer", &["notify_on_release"], 0)
+    }
+
+    /// Until it is dropped.
+    pub fn freeze(&self) {
+        fs::write(self.0.join("freezer.state"), "FROZEN").unwrap();
+    }
+
     pub fn admit(&self, pids: impl IntoIterator<Item = u32>) {
         for pid in pids {
             fs::write(self.0.join("cgroup.procs"), pid.to_string()).unwrap();
