@@ -30,6 +30,9 @@ const PF_KTHREAD: u32 = 0x20_0000;
 /// `$2` is [`LOCKD_GRACE`]. If `lockd` has restarted too, version 3 clients of other exports must be told to reclaim
 /// their locks. If the machine's own NFS mounts have kept it running, their servers would take that notice for a reboot.
 /// `$3` is [`STATE`]. Newer kernels have those clients' files removed as they stop, so a copy is put back.
+///
+/// `$4` is the mount. Its locks cannot be reclaimed, so the grace period is usually short. But an idle version 4 client
+/// hears of the restart only as it renews its lease. So if anything else is exported, the period lasts for a whole lease.
 const RESTART: &str = r#"
     PATH=$PATH:/usr/sbin:/sbin
     threads=$(cat "$1") || exit
@@ -37,9 +40,15 @@ const RESTART: &str = r#"
     command -v rpc.nfsd >/dev/null || { echo 'there is no rpc.nfsd' >&2; exit 1; }
     peers=$3/sm; [ -d "$peers" ] || peers=$3/statd/sm
     copy=$(mktemp -d) && trap 'rm -r "$copy"' EXIT && [ -d "$peers" ] && cp -a "$peers" "$copy"
+    grace=
+    while read -r export _; do
+        case $export in "$4" | "$4"/*) continue ;; esac
+        grace=$(cat "${1%/*}/nfsv4leasetime" "${1%/*}/nfsv4gracetime" | sort -n | tail -n 1)
+        break
+    done <"$3/etab"
     echo 0 >"$1" || exit
     for try in 1 2 3 4 5 6 7 8 9 10; do
-        if rpc.nfsd "$threads"; then
+        if rpc.nfsd ${grace:+--grace-time "$grace"} "$threads"; then
             grep -qs N "$2" || exit 0
             [ ! -d "$copy/sm" ] || cp -a "$copy/sm/." "$peers"
             sm-notify -f || echo 'cannot tell version 3 clients to reclaim their locks' >&2
@@ -92,9 +101,10 @@ pub fn is_within_reach() -> bool {
 ///
 /// It takes a process: a thread that waited for the mount would keep a killed daemon from ending, and a server that
 /// has been stopped must be started whatever becomes of the daemon.
-pub fn restart() -> io::Result<Child> {
+pub fn restart(mountpoint: &Path) -> io::Result<Child> {
     Command::new("/bin/sh")
         .args(["-c", RESTART, "restart-nfsd", THREADS, LOCKD_GRACE, STATE])
+        .arg(mountpoint)
         .stdin(Stdio::null())
         .spawn()
 }
@@ -158,14 +168,16 @@ mod tests {
     use super::*;
 
     /// Runs the script on stand-ins for the server's files and programs, and gives the calls of those.
-    fn calls_of_a_restart(has_grace_ended: &str) -> String {
+    fn calls_of_a_restart(has_grace_ended: &str, exports: &str) -> String {
         let script = format!(
             r#"dir=$(mktemp -d); trap 'rm -r "$dir"' EXIT; cd "$dir" || exit
                echo 'rm sm/client; echo rpc.nfsd $*' >rpc.nfsd
                echo 'echo sm-notify $* to $(ls sm)' >sm-notify
                chmod +x rpc.nfsd sm-notify; mkdir sm; touch sm/client
                echo 8 >threads; echo {has_grace_ended} >grace
-               PATH=$dir:$PATH sh -c "$0" restart-nfsd threads grace ."#
+               echo 90 >nfsv4leasetime; echo 15 >nfsv4gracetime
+               for it in {exports}; do printf '%s\t*(rw)\n' $it >>etab; done
+               PATH=$dir:$PATH sh -c "$0" restart-nfsd ./threads grace . /srv/farm"#
         );
         let output = Command::new("/bin/sh").args(["-c", &script, RESTART]).output().unwrap();
         assert!(output.status.success(), "{output:?}");
@@ -174,7 +186,15 @@ mod tests {
 
     #[test]
     fn version_3_clients_are_told_only_if_lockd_has_restarted() {
-        assert_eq!(calls_of_a_restart("N"), "rpc.nfsd 8\nsm-notify -f to client\n");
-        assert_eq!(calls_of_a_restart("Y"), "rpc.nfsd 8\n");
+        assert_eq!(calls_of_a_restart("N", "/srv/farm"), "rpc.nfsd 8\nsm-notify -f to client\n");
+        assert_eq!(calls_of_a_restart("Y", ""), "rpc.nfsd 8\n");
+    }
+
+    #[test]
+    fn the_grace_period_lasts_for_a_lease_only_if_something_else_is_exported() {
+        assert_eq!(calls_of_a_restart("Y", "/srv/farm /srv/farm/show"), "rpc.nfsd 8\n");
+        for exports in ["/srv/farm /srv/home", "/srv/farmyard /srv/farm"] {
+            assert_eq!(calls_of_a_restart("Y", exports), "rpc.nfsd --grace-time 90 8\n");
+        }
     }
 }

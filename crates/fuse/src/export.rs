@@ -108,7 +108,8 @@ pub(crate) async fn serve(
     (options.on_mounted)();
 
     let _tending = host.spawn_owned(server.clone().tend(kept));
-    let _fencing = host.spawn_owned(server.clone().restart_nfsd_in_each_session());
+    let _fencing =
+        host.spawn_owned(server.clone().restart_nfsd_in_each_session(mountpoint.clone()));
     let _reviewing = host.spawn_owned(server.clone().find_threads_past_grace());
     let is_stopping = announce_stops(&client);
     loop {

@@ -28,7 +28,7 @@ Now a lock is taken only from a thread that is known to be past both. Once the e
 
 ## What it costs
 
-- After a crash, a lost lease or a new mount, version 4 opens and locks wait for a grace period, 15 s by the manual's setting. So do those of the machine's other exports.
+- After a crash, a lost lease or a new mount, version 4 opens and locks wait for a grace period, 15 s by the manual's setting. If the machine has other exports, all wait for up to a lease, 90 s.
 - The first lock after a reload or a restart is sent back once, for about 0.1 s.
 - A node in a pid namespace of its own cannot see the server's threads, and gives `ENOLCK`. One that cannot restart the server serves it no more, and logs why.
 - An admin who stops the server at the very moment of a restart may find it started again.
@@ -48,5 +48,23 @@ That alone passed on Linux 6.1 and failed on 6.12, where the stop has `statd` re
 
 **Cost.** As after any restart of a server, programs on the machine itself are not held back by the grace period, and can take such a lock before it is reclaimed.
 
-**What is left.** An idle version 4 client learns of the restart at its next renewal, up to 60 s later, when the manual's grace period of 15 s is over. Its lock on another export is lost, and it gets `EIO`.
-A `lease-time` of 15 s should end that, but would cost every client its locks after that much silence, and has not been tried. A client that takes its first version 3 lock between the copy and the stop is not told on Linux 6.12.
+### Idle version 4 clients
+
+**How it showed.** The same tester's idle 4.2 client lost its lock on the local disk, and got `EIO`.
+
+**Cause.** It learns of the restart at its next renewal, up to 60 s later. The manual's grace period of 15 s was over by then. That is short because no lock in the tree can be reclaimed anyway.
+
+**Fix.** If `etab` lists anything outside the mount, the server is restarted with a grace period of at least its lease. Linux ends that early once every client that it knew has reclaimed.
+
+| Not chosen | Why |
+|---|---|
+| A `lease-time` of 15 s in the manual | Every client would lose its locks after that much silence. |
+| A long period only if some client has state on another export | One that opens a file just after the look would be missed, and so would all at a second restart. |
+
+**Test.** `nfsd::tests::the_grace_period_lasts_for_a_lease_only_if_something_else_is_exported`, on stand-ins. The tester's case was run with its rival as another NFS client, once each on an emulated Linux 6.1.
+Before, the rival got the lock and the holder `EIO`. Now the period ended after 58 s, the rival was refused, and the holder's write was saved.
+
+### What is left
+
+The tester's own rival was a program on the gateway, which no grace period holds back. It can still take the lock in the minute before an idle client reclaims it, and that client then gets `EIO`. Only not restarting the server would end that.
+A client that takes its first version 3 lock between the copy and the stop is not told on Linux 6.12.

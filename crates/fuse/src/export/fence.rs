@@ -8,6 +8,7 @@
 use std::{
     cell::{Cell, RefCell},
     io,
+    path::{Path, PathBuf},
     rc::Rc,
     time::Duration,
 };
@@ -53,12 +54,12 @@ impl Server {
         Ok(())
     }
 
-    pub(super) async fn restart_nfsd_in_each_session(self: Rc<Self>) {
+    pub(super) async fn restart_nfsd_in_each_session(self: Rc<Self>, mountpoint: PathBuf) {
         loop {
             if self.is_fenced()
                 && let Ok(session) = self.client.session().await
             {
-                match self.restart_nfsd().await {
+                match self.restart_nfsd(&mountpoint).await {
                     Ok(()) => self.fence.session.set(Some(session)),
                     Err(error) => {
                         tracing::error!(%error, "NFS clients must wait: cannot restart the NFS server; see docs/nfs.md");
@@ -71,14 +72,14 @@ impl Server {
         }
     }
 
-    async fn restart_nfsd(&self) -> io::Result<()> {
+    async fn restart_nfsd(&self, mountpoint: &Path) -> io::Result<()> {
         if !nfsd::may_exist() {
             return Ok(());
         }
         tracing::info!(
             "this gateway has a new session, so it restarts the NFS server if that is running"
         );
-        let mut child = nfsd::restart()?;
+        let mut child = nfsd::restart(mountpoint)?;
         loop {
             match child.try_wait()? {
                 Some(status) if status.success() => return Ok(()),
