@@ -204,3 +204,23 @@ fn a_mount_does_not_lay_its_buffer_over_what_another_wrote_after_its_token_ended
         assert_eq!(s.a.stat(ino).await.unwrap().size, 3);
     });
 }
+
+/// farm-3. Each change outlasts the time after which the one before it would be reported.
+#[test]
+fn a_mount_reports_that_it_has_caught_up_once_for_a_run_of_slow_changes() {
+    play(async |s| {
+        s.world.sleep(5 * SECOND).await;
+        s.a.stat(ROOT).await.unwrap();
+        s.intercept(Verdict::Delay(200 * MILLI), |packet| {
+            packet.request::<baton_wire::shard::Submit>().is_some()
+        });
+        let work = async {
+            for number in 0..10 {
+                s.a.make(ROOT, &name(&format!("{number}")), Kind::File, 0).await.unwrap();
+            }
+            s.world.sleep(SECOND).await;
+        };
+        let reports = s.requests_of(&s.a, work).await - 10;
+        assert!((1..=2).contains(&reports), "{reports} reports");
+    });
+}
