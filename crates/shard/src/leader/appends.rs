@@ -15,7 +15,7 @@
 
 use std::{cell::RefCell, time::Duration};
 
-use baton_host::Map;
+use baton_host::{Map, Time};
 use baton_wire::{Ino, SessionId, fs::Kind, token::Token};
 
 use super::Leader;
@@ -27,8 +27,16 @@ const LEND_AFTER: Duration = Duration::from_millis(2);
 /// Appends that have overlapped once will most likely do so again within this time.
 const LEND_AFTER_RECALL: Duration = Duration::from_secs(2);
 
+/// While appends have overlapped within this time, the next is likely to be on its way.
+const OVERLAPS_LAST: Duration = Duration::from_millis(100);
+/// It is waited for about as long as it takes to refresh the mounts that it would spare, and no longer than the limit.
+const WAIT_FOR_EACH: Duration = Duration::from_micros(250);
+const WAIT_MAX: Duration = Duration::from_millis(25);
+
 #[derive(Default)]
 pub struct Appends {
+    /// When an append to each file last began while another mount's was being logged or settled.
+    overlapped_at: RefCell<Map<Ino, Time>>,
     /// The latest append to each file that is on its way through the log, by its session and number.
     under_way: RefCell<Map<Ino, (SessionId, u64)>>,
     /// Who has made the last append since the last tick, and the size that it left, for files that have none under way.
@@ -36,7 +44,9 @@ pub struct Appends {
 }
 
 impl Appends {
-    pub fn forget_authors(&self) {
+    /// Call it at each tick.
+    pub fn tidy(&self, now: Time) {
+        self.overlapped_at.borrow_mut().retain(|_, at| now - *at < OVERLAPS_LAST);
         self.authors.take();
     }
 }
@@ -79,10 +89,24 @@ pub enum Point {
 impl Leader {
     /// Call it as an append is proposed that has passed its rehearsal.
     pub(super) fn begin_append(&self, ino: Ino, change: (SessionId, u64)) -> Appending<'_> {
-        self.appends.under_way.borrow_mut().insert(ino, change);
-        self.appends.authors.borrow_mut().remove(&ino);
+        let logged = self.appends.under_way.borrow_mut().insert(ino, change);
+        let landed = self.appends.authors.borrow_mut().remove(&ino);
+        let overtaken = logged.or(landed.filter(|_| self.is_being_settled(ino)));
+        if overtaken.is_some_and(|(session, _)| session != change.0) {
+            self.appends.overlapped_at.borrow_mut().insert(ino, self.host().now());
+        }
         self.wake_settlements(ino);
         Appending { appends: &self.appends, ino, change }
+    }
+
+    /// How long the last append should wait to be overtaken, before it has so many mounts refreshed that only write.
+    ///
+    /// Otherwise each gap in a stream of appends would cost a message to every mount that has the file open. That
+    /// slows the leader, which keeps the file open on more mounts, and makes more gaps.
+    pub(super) fn wait_for_overtaking(&self, ino: Ino, writers: usize) -> Option<Duration> {
+        let overlapped_at = *self.appends.overlapped_at.borrow().get(&ino)?;
+        (self.host().now() - overlapped_at < OVERLAPS_LAST)
+            .then(|| WAIT_MAX.min(WAIT_FOR_EACH * writers as u32))
     }
 
     /// Whether to grant the token of a log that has rivals. The leader's own mount has no round trips to save, and

@@ -271,3 +271,59 @@ fn an_fsync_leaves_anothers_append_to_its_author_who_does_wait() {
         assert!(is_spared);
     });
 }
+
+/// farm-3. Each gap used to cost a refresh of all that have the log open.
+#[test]
+fn appends_that_overlap_only_now_and_then_refresh_few_of_those_that_only_write() {
+    play_once(0, async |s| {
+        let ((ino, holders), rng) = (holders(s, 100).await, RefCell::new(s.world.rng()));
+        s.world.set_weather(Weather { delay: MILLI..MILLI, ..Weather::default() });
+        let refreshes = Rc::new(Cell::new(0));
+        let counter = refreshes.clone();
+        s.world.set_filter(move |packet| {
+            counter.update(|count| count + usize::from(packet.request::<Refresh>().is_some()));
+            Verdict::Pass
+        });
+        let append = async |(mount, handle): &(Mount, Handle)| {
+            let pause = rng.borrow_mut().duration(Duration::ZERO..500 * MILLI);
+            s.world.sleep(pause).await;
+            mount.append_at_end(ino, *handle, text("x")).await.unwrap();
+        };
+        join_all(holders.iter().map(append)).await;
+        assert!(refreshes.get() < 100 * 8, "{refreshes:?} refreshes");
+    });
+}
+
+/// farm-3. Only a mount that might keep a path descriptor must be refreshed for every append.
+#[test]
+fn an_overtaken_append_waits_for_a_mount_that_looks_at_the_log_unless_it_is_opening_it_to_write() {
+    for opens_to_write in [true, false] {
+        play(async |s| {
+            let (ino, holders) = holders(s, 3).await;
+            let [(looker, handle), (first, one), (second, other)] = &holders[..] else {
+                unreachable!()
+            };
+            looker.append_at_end(ino, *handle, text("x")).await.unwrap();
+            looker.close(*handle).await.unwrap();
+            // Its refresh finds the file closed.
+            second.append_at_end(ino, *other, text("x")).await.unwrap();
+            let client = looker.client();
+            let appender =
+                (client.is_shared_log(ino) && opens_to_write).then(|| client.expect_appender(ino));
+            looker.stat(ino).await.unwrap();
+            drop(appender);
+            let node = looker.host().node();
+            s.intercept(Verdict::Hold, move |packet| {
+                packet.to.node == node && packet.request::<Refresh>().is_some()
+            });
+            s.world.set_weather(Weather { delay: MILLI..MILLI, ..Weather::default() });
+            let save = s.world.timeout(200 * MILLI, first.append_at_end(ino, *one, text("x")));
+            let overtake = async {
+                for _ in 0..5 {
+                    second.append(ino, *other, text("y")).await.unwrap();
+                }
+            };
+            assert_eq!(join(save, overtake).await.0.is_some(), opens_to_write);
+        });
+    }
+}

@@ -207,14 +207,14 @@ impl Mount {
         let data = Bytes::from(vec![self.index as u8; args.size as usize]);
         let gap = args.rate.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate.get());
         let mut due = Instant::now() + gap * self.index as u32;
-        let (mut task, frames) = (0, self.frames(dir).await?);
+        let (mut task, frames, log) = (0, self.frames(dir).await?, self.log(dir).await?);
         while crowd.await_turn(due).await {
             let began = if args.rate.is_some() { due } else { Instant::now() };
             let sent = self.client.shard_traffic().requests;
             match kept {
                 Some(handle) => self.append(handle, data.clone()).await?,
                 None if args.load == Load::Render => {
-                    self.render((dir, frames), task, data.clone()).await?
+                    self.render([dir, frames, log], task, data.clone()).await?
                 }
                 None if args.appends() => self.open_and_append(dir, data.clone()).await?,
                 None => self.create(dir, task, data.clone()).await?,
@@ -245,7 +245,7 @@ impl Mount {
         Ok(())
     }
 
-    async fn render(&self, (dir, frames): (Ino, Ino), task: u64, data: Bytes) -> Result<()> {
+    async fn render(&self, [dir, frames, log]: [Ino; 3], task: u64, data: Bytes) -> Result<()> {
         let client = &self.client;
         let named = |task, extension| name(&format!("{}.{task}.{extension}", self.index));
         let (draft, frame) = (named(task, "tmp"), named(task, "exr"));
@@ -256,9 +256,11 @@ impl Mount {
         let (mode, (expected, caller)) = (RenameMode::Replace, Default::default());
         client.rename((frames, &draft), (frames, &frame), mode, expected, caller).await?;
 
-        let log = self.log(dir).await?;
+        let appender = client.is_shared_log(log).then(|| client.expect_appender(log));
+        self.log(dir).await?;
         self.kernel.opening.set(Some(log));
         client.stat(log).await?;
+        drop(appender);
         let (_, handle) = client.open_after_writer(log, WRITING).await?;
         self.kernel.opening.take();
         client.append(handle, data).await?;
