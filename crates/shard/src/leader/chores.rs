@@ -157,6 +157,7 @@ impl Leader {
             self.recall(evicted);
             self.tend_watchers();
             self.revocations.tidy();
+            self.rounds.tidy(self.host().now());
             let txns = self.transactions.finished.take();
             if !txns.is_empty() {
                 self.propose(Command::Forget { txns }).await?;

@@ -2,12 +2,10 @@
 //!
 //! The table may list a holder that has nothing any more, but never omits one that has (I4).
 
+mod marks;
 mod room;
 
-use std::{
-    borrow::Borrow,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_host::Map;
 use baton_wire::{Ino, NodeId, SessionId, fs::Name, shard::Header, token::Token};
@@ -16,7 +14,10 @@ use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 pub use self::room::Worth;
-use self::room::{TOKEN_WEIGHT, Victims};
+use self::{
+    marks::{Mark, Marks},
+    room::{TOKEN_WEIGHT, Victims},
+};
 use crate::state::draft::Footprint;
 
 /// The sweep finishes the lap that it is on, and makes a whole one.
@@ -91,9 +92,6 @@ struct Ahead {
     telltales: Vec<Token>,
 }
 
-/// A token, and a session's change that touched it.
-type Marks = BTreeSet<(Token, SessionId, u64)>;
-
 pub struct TokenTable {
     /// The leader's own.
     node: NodeId,
@@ -112,6 +110,8 @@ pub struct TokenTable {
     /// The inodes that such a change linked, unlinked or moved, and their names if it kept a link count.
     /// They show that it has happened, so they stand for all that it kept, held or not.
     telltales: Marks,
+    /// Of those, the names that the mount on the leader's own node has marked.
+    telltale_names_here: Marks,
     /// The same for all the names that it changed, and for their directories, whose times and link
     /// counts show that. But other changes in those directories need not wait.
     traces: Marks,
@@ -130,7 +130,8 @@ impl TokenTable {
         Self {
             node,
             names_here: BTreeSet::new(),
-            traces: Marks::new(),
+            traces: Marks::default(),
+            telltale_names_here: Marks::default(),
             capacity: tokens * TOKEN_WEIGHT,
             count: 0,
             serial: 0,
@@ -157,19 +158,19 @@ impl TokenTable {
         state.done_below = state.done_below.max(header.done_below);
         state.abandoned_below = state.abandoned_below.max(header.abandoned_below);
         state.seen_below = state.seen_below.max(header.seen_below);
-        let before = self.ahead.len();
+        let (session, mut has_caught_up) = (header.session, false);
         while let Some(first) = state.ahead.first_entry().filter(|e| *e.key() < state.seen_below) {
             let (seq, Ahead { tokens, telltales, .. }) = first.remove_entry();
-            for token in telltales {
-                let mark = (token, header.session, seq);
-                self.telltales.remove(&mark);
-                self.traces.remove(&mark);
+            for token in &telltales {
+                self.telltales.remove(token, session, [seq; 2]);
+                self.telltale_names_here.remove(token, session, [seq; 2]);
+                self.traces.remove(token, session, [seq; 2]);
             }
-            for token in tokens {
-                self.ahead.remove(&(token, header.session, seq));
+            for token in &tokens {
+                has_caught_up |= self.ahead.remove(token, session, [seq; 2]);
             }
         }
-        self.ahead.len() < before
+        has_caught_up
     }
 
     /// The session no longer waits for this change, so it would not keep its caches in step.
@@ -250,10 +251,7 @@ impl TokenTable {
         if session.node == self.node {
             self.names_here.remove(&(token.clone(), session));
         }
-        let marks = (token.clone(), session, 0)..=(token.clone(), session, u64::MAX);
-        while let Some(mark) = self.ahead.range(marks.clone()).next().cloned() {
-            self.ahead.remove(&mark);
-        }
+        self.ahead.remove(token, session, [0, u64::MAX]);
     }
 
     /// All that the session was granted up to `serial` is void.
@@ -315,10 +313,15 @@ impl TokenTable {
             _ => is_child(token) && stands_for_more(token),
         };
         let telltales: Vec<_> = changed.iter().filter(is_telltale).cloned().collect();
-        self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
-        self.telltales.extend(telltales.iter().map(|token| (token.clone(), session, seq)));
         let traces = changed.iter().filter(|token| !is_child(token));
-        self.traces.extend(traces.clone().map(|token| (token.clone(), session, seq)));
+        held.iter().for_each(|token| self.ahead.insert(token, (session, seq)));
+        for token in &telltales {
+            self.telltales.insert(token, (session, seq));
+            if session.node == self.node && matches!(token, Token::Name(..)) {
+                self.telltale_names_here.insert(token, (session, seq));
+            }
+        }
+        traces.clone().for_each(|token| self.traces.insert(token, (session, seq)));
         let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
         let ahead = ahead.or_insert(Ahead { after, tokens: Vec::new(), telltales: Vec::new() });
         ahead.tokens.extend(held);
@@ -366,12 +369,15 @@ impl TokenTable {
 
     /// The grants that the session is still ahead on through one change.
     pub fn kept_through(&self, session: SessionId, seq: u64) -> Vec<(SessionId, Token)> {
+        self.kept((session, seq)).collect()
+    }
+
+    fn kept(&self, mark @ (session, seq): Mark) -> impl Iterator<Item = (SessionId, Token)> {
         let ahead = self.sessions.get(&session).and_then(|state| state.ahead.get(&seq));
-        let kept = ahead.into_iter().flat_map(|ahead| &ahead.tokens).cloned();
-        kept.filter(|token| self.ahead.contains(&(token.clone(), session, seq)))
-            .filter(|token| self.holds(token, session))
-            .map(|token| (session, token))
-            .collect()
+        let kept = ahead.into_iter().flat_map(|ahead| &ahead.tokens);
+        kept.filter(move |token| self.ahead.on(token).binary_search(&mark).is_ok())
+            .filter(move |token| self.holds(token, session))
+            .map(move |token| (session, token.clone()))
     }
 
     /// What other sessions are ahead on through the changes that a name, or a directory's times, would show.
@@ -380,22 +386,21 @@ impl TokenTable {
         token: &Token,
         session: SessionId,
     ) -> impl Iterator<Item = (SessionId, Token)> {
-        let changes = marks_by_others(&self.traces, token, session);
-        changes.flat_map(|(other, seq)| self.kept_through(other, seq))
+        self.traces.by_others(token, session).flat_map(|mark| self.kept(mark))
     }
 
     /// The changes that a directory's times show, and that their senders may still be ahead on.
-    pub fn changes_in(&self, dir: Ino) -> impl Iterator<Item = (SessionId, u64)> {
-        marks_on(&self.traces, Token::Inode(dir))
+    pub fn changes_in(&self, dir: Ino) -> &[Mark] {
+        self.traces.on(&Token::Inode(dir))
     }
 
-    /// What they are ahead on. Changes of which nothing is kept any more are forgotten, so as not to be counted again.
-    pub fn kept_in(&mut self, dir: Ino) -> Vec<(SessionId, Token)> {
+    /// What those are ahead on. Changes of which nothing is kept any more are forgotten, so as not to be counted again.
+    pub fn kept_in(&mut self, dir: Ino, changes: &[Mark]) -> Vec<(SessionId, Token)> {
         let mut kept = Vec::new();
-        for (session, seq) in Vec::from_iter(self.changes_in(dir)) {
+        for &(session, seq) in changes {
             let grants = self.kept_through(session, seq);
             if grants.is_empty() {
-                self.traces.remove(&(Token::Inode(dir), session, seq));
+                self.traces.remove(&Token::Inode(dir), session, [seq; 2]);
             }
             kept.extend(grants);
         }
@@ -404,28 +409,25 @@ impl TokenTable {
 
     /// The names in a directory that another session is ahead on, or that would betray one.
     pub fn names_ahead(&self, dir: Ino, session: SessionId) -> Vec<Token> {
-        marks_in(&self.ahead, dir)
-            .filter(|(token, other, _)| self.holds(token, *other))
-            .chain(self.telltale_names(dir))
-            .filter(|(_, other, _)| *other != session)
-            .map(|(token, ..)| token.clone())
-            .collect()
+        let held = self.ahead.on_names_in(dir).filter(|(name, (by, _))| self.holds(name, *by));
+        let telltales = self.telltales.on_names_in(dir).filter(|(_, mark)| self.keeps_any(*mark));
+        let others = held.chain(telltales).filter(|(_, (by, _))| *by != session);
+        others.map(|(name, _)| name.clone()).collect()
     }
 
-    fn telltale_names(&self, dir: Ino) -> impl Iterator<Item = &(Token, SessionId, u64)> {
-        marks_in(&self.telltales, dir)
-            .filter(|(_, by, seq)| !self.kept_through(*by, *seq).is_empty())
+    fn keeps_any(&self, mark: Mark) -> bool {
+        self.kept(mark).next().is_some()
     }
 
     /// Whether the mount on the leader's own node holds the inode or a name in it, or is ahead on
     /// something that the inode's attributes or names would betray.
     pub fn is_held_here(&self, ino: Ino) -> bool {
         let token = Token::Inode(ino);
-        let mut marks = marks_on(&self.telltales, &token).chain(marks_on(&self.traces, &token));
+        let names = self.telltale_names_here.on_names_in(ino).map(|(_, mark)| mark);
+        let marks = [&self.telltales, &self.traces].map(|it| it.by_node(&token, self.node));
         self.holders_of(&token).any(|session| session.node == self.node)
             || self.names_held_here(ino).next().is_some()
-            || self.telltale_names(ino).any(|(_, by, _)| by.node == self.node)
-            || marks.any(|(by, seq)| by.node == self.node && !self.kept_through(by, seq).is_empty())
+            || names.chain(marks.into_iter().flatten()).any(|mark| self.keeps_any(mark))
     }
 
     /// That mount's names in a directory, unless their recall has begun.
@@ -467,10 +469,10 @@ impl TokenTable {
         self.sessions.retain(|session, _| !is_gone(*session));
         if self.sessions.len() < before {
             self.laps_due = LAPS;
-            let sessions = &self.sessions;
-            self.ahead.retain(|(_, session, _)| sessions.contains_key(session));
-            self.telltales.retain(|(_, session, _)| sessions.contains_key(session));
-            self.traces.retain(|(_, session, _)| sessions.contains_key(session));
+            let here = &mut self.telltale_names_here;
+            for marks in [&mut self.ahead, &mut self.telltales, here, &mut self.traces] {
+                marks.retain_sessions(|session| self.sessions.contains_key(session));
+            }
         }
     }
 
@@ -479,7 +481,7 @@ impl TokenTable {
     }
 
     fn others_ahead(&self, token: &Token, session: SessionId) -> impl Iterator<Item = SessionId> {
-        let others = marks_by_others(&self.ahead, token, session).map(|(other, _)| other);
+        let others = self.ahead.by_others(token, session).map(|(other, _)| other);
         others.filter(|other| self.holds(token, *other))
     }
 
@@ -489,33 +491,8 @@ impl TokenTable {
         token: &Token,
         session: SessionId,
     ) -> impl Iterator<Item = (SessionId, Token)> {
-        let changes = marks_by_others(&self.telltales, token, session);
-        changes.flat_map(|(other, seq)| self.kept_through(other, seq))
+        self.telltales.by_others(token, session).flat_map(|mark| self.kept(mark))
     }
-}
-
-fn marks_on(marks: &Marks, token: impl Borrow<Token>) -> impl Iterator<Item = (SessionId, u64)> {
-    let first = (!marks.is_empty()).then(|| (token.borrow().clone(), SessionId::default(), 0));
-    let from_first = first.into_iter().flat_map(|first| marks.range(first..));
-    from_first
-        .take_while(move |(marked, ..)| marked == token.borrow())
-        .map(|(_, by, seq)| (*by, *seq))
-}
-
-/// The marks on a directory's names.
-fn marks_in(marks: &Marks, dir: Ino) -> impl Iterator<Item = &(Token, SessionId, u64)> {
-    let first = (Token::Name(dir, Name(Default::default())), SessionId::default(), 0);
-    marks
-        .range(first..)
-        .take_while(move |(name, ..)| matches!(name, Token::Name(at, _) if *at == dir))
-}
-
-fn marks_by_others(
-    marks: &Marks,
-    token: &Token,
-    session: SessionId,
-) -> impl Iterator<Item = (SessionId, u64)> {
-    marks_on(marks, token).filter(move |(other, _)| *other != session)
 }
 
 /// Where a rename's two names are.

@@ -5,8 +5,9 @@ use std::cell::Cell;
 use baton_wire::{
     Ino,
     fs::{Kind, RenameMode},
-    token::Token,
+    token::{Recall, Token},
 };
+use baton_world::Verdict;
 use futures::future::{join, join_all};
 
 use crate::{allocations::allocated_during, farm::*};
@@ -89,6 +90,62 @@ fn a_crowd_that_never_rests_does_not_keep_a_viewer_waiting() {
                 let (_, took) = farm.timed(viewer.stat(ROOT)).await;
                 assert!(took < ms(300), "{took:?}");
             }
+            is_over.set(true);
+        };
+        join(join_all(mounts.iter().map(render)), look).await;
+    });
+}
+
+/// farm-3. With hundreds of mounts, somebody is always looking.
+#[test]
+fn changes_go_on_while_a_viewer_waits_for_one_mount() {
+    for lists in [false, true] {
+        script(async |farm| {
+            let (mounts, viewer) = (crowd(&farm, 50).await, farm.mount().await);
+            join_all(mounts.iter().map(|it| publish_frame(it, 0))).await;
+            for mount in &mounts {
+                mount.catches_up.set(false);
+                publish_frame(mount, 1).await;
+            }
+            mounts[0].returns_tokens.set(false);
+            let look = farm.background(async move {
+                match lists {
+                    true => viewer.list(ROOT).await.len(),
+                    false => viewer.stat(ROOT).await.map_or(0, |_| 1),
+                }
+            });
+            farm.sleep(ms(10)).await;
+            for mount in &mounts[2..20] {
+                let (_, took) = farm.timed(publish_frame(mount, 2)).await;
+                assert!(took < ms(50), "{took:?}");
+                farm.sleep(ms(50)).await;
+            }
+            assert!(!look.is_done());
+            mounts[0].returns_tokens.set(true);
+            assert!(look.result().await > 0);
+        });
+    }
+}
+
+#[test]
+fn a_viewer_is_answered_though_no_round_of_recalls_ends_within_a_hold() {
+    script(async |farm| {
+        let (mounts, viewer) = (crowd(&farm, 50).await, farm.mount().await);
+        farm.set_filter(|packet| match packet.request::<Recall>() {
+            Some(_) => Verdict::Delay(ms(310)),
+            None => Verdict::Pass,
+        });
+        let is_over = Cell::new(false);
+        let render = async |mount: &Mount| {
+            mount.catches_up.set(false);
+            for number in (0..).take_while(|_| !is_over.get()) {
+                publish_frame(mount, number).await;
+                farm.sleep(ms(100)).await;
+            }
+        };
+        let look = async {
+            farm.sleep(ms(3000)).await;
+            farm.timeout(ms(3000), viewer.stat(ROOT)).await.unwrap().unwrap();
             is_over.set(true);
         };
         join(join_all(mounts.iter().map(render)), look).await;
