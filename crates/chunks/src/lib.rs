@@ -294,7 +294,8 @@ impl Parts {
             self.disk_cache.await_room().await;
         }
         self.prefetch.share.borrow_mut().fetched(run.blocks.span().len());
-        self.keep(&run, self.fetch(run.blocks, &Route::default()).await, ahead);
+        let route = Route { is_guess: ahead && !run.blocks.is_bulk(), ..Route::default() };
+        self.keep(&run, self.fetch(run.blocks, &route).await, ahead);
     }
 
     async fn fetch(&self, blocks: Blocks, route: &Route) -> Result<Bytes, ReadError> {

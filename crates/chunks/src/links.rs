@@ -35,7 +35,7 @@ pub enum Link {
 /// What one fetch has met on its way.
 #[derive(Default)]
 pub struct Route {
-    /// No reader was waiting for it when it began.
+    /// It is short, and no reader was waiting for it when it began.
     pub is_guess: bool,
     /// It may have needed a new connection, or a slow start.
     pub was_cold: Cell<bool>,

@@ -34,18 +34,24 @@ A set fits if it is within three quarters of the available memory, or the disk c
 | does not fit: reads that waited, in tasks 12 to 21 | 78 | 78 |
 | does not fit: the daemon's CPU, s | 12.2 | 7.1 |
 
+The estimate was 1.2 GiB after 50 misses, and 1.6 to 1.7 from the fourth task on, for a set of 1.7.
+
+**A wrong guess:** we took the last misses for a lack of credit. A log showed credit left and no candidates. A directory of over 8 MiB with one miss was out of that miss's reach, and its parent passed it over because it had had one.
+Such directories now speak for each other. By itself that took tasks 6 to 10 from 5.7 waits to 1.8, with seed 7.
+
 ## The other changes
 
-These act only among many nodes, so each has a test in the simulator, in `store/tests/data_path`.
+These act only among many nodes, so each was measured by its test in the simulator, in `store/tests/data_path`.
 
-| Change | Why |
-|---|---|
-| The window closes only when three fetches in a row are late, and counts bytes | Among hundreds of stores one in a few is always distant, and each halved it |
-| Reads prefer stores that have lately been quick, and guesses keep to open connections | A mount asks each store too seldom for a suspicion to recur. 1,040 nodes opened 496,000 connections in 25 s |
-| A small piece has a crowd only if eight ask within 250 ms, not 2 s | Every mount guesses in the same order, so most guesses and many misses went on to a peer, over a new connection |
+| Change | Why | Before; after |
+|---|---|---|
+| The window closes only when three fetches in a row are late, and counts bytes | Among hundreds of stores one in a few is always distant, and each halved it | 100 MB with one store in six 7 ms away: 330 ms; 220 |
+| Reads prefer stores that have lately been quick, and guesses keep to open connections | A mount asks each store too seldom for a suspicion to recur. 1,040 nodes opened 496,000 connections in 25 s | Of 60 stores, those connected: 60; 43. Of 200 reads, those at the slow quarter: 59; 9 |
+| A small piece has a crowd only if eight ask within 250 ms, not 2 s | Every mount guesses in the same order, so most guesses and many misses went on to a peer, over a new connection | Of 200 mounts that read a tile in 5 s, those sent on: 176; 0 |
 
 These were not measured by themselves.
 
+- The small files that are read ahead in a directory count as guesses. A hundred at once used to spread over every holder, which is the likeliest reason why 20 cold files had a p99 of 58 ms or more on the farm.
 - A read on a new connection is not hedged for eight round trips. The hedge came after 10 ms, and opened another.
 - Guesses have their own hedger, so they do not put off a reader's hedge or spend its budget.
 - Only two pieces go beside a reader's miss, not eight, and none while a write waits for its stores.
@@ -61,6 +67,7 @@ The same cluster and advance, one run each from cold. The cells are one mount's 
 | `skewed`, 1.1 GB in 300 MiB, seed 3 | 694; 120; 1,073 | **201**; 130; 1,165 |
 | `textures`, a fifth | 549; 187; 7,351 | 547; 187; 7,350 |
 | `read`, one stream | 645; 644; 615 | 649; 644; 615 |
+| `scene` | 71; 64; 70 | 69; 64; 70 |
 | `fresh` | 446; 79; 76 | 429; 82; 79 |
 | `shot`, 1.1 GB, seed 5, ended after each mount's second or third task | 225; 23; 278 | **885**; 20; 234 |
 

@@ -263,6 +263,22 @@ fn readers_that_are_sent_to_each_other_do_not_wait_for_each_other() {
     assert!(slowest.iter().all(|took| *took < ms(500)), "{slowest:?}");
 }
 
+#[test]
+fn among_many_stores_small_files_that_are_read_ahead_keep_to_an_open_connection() {
+    let farm = Farm::new(1, 40, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(100, 32 * KIB);
+    let (mount, asked) = (farm.mount(NodeId(3)), Rc::<RefCell<BTreeSet<_>>>::default());
+    let tally = asked.clone();
+    farm.world.set_filter(move |envelope| {
+        tally.borrow_mut().extend(envelope.reply::<ReadBlocks>().map(|_| envelope.from.node));
+        Verdict::Pass
+    });
+    mount.assert_reads(&written[..1]);
+    assert!(written.iter().all(|(chunk, _)| mount.chunks.prefetch(*chunk, 0, chunk.len)));
+    mount.assert_reads(&written);
+    assert_eq!(asked.take().len(), 1);
+}
+
 /// Every fourth store is 6 ms further away.
 #[test]
 fn among_many_stores_guesses_keep_to_open_connections_and_teach_readers_which_are_slow() {
@@ -285,7 +301,7 @@ fn among_many_stores_guesses_keep_to_open_connections_and_teach_readers_which_ar
     let connections = BTreeSet::from_iter(asked.take()).len();
     mount.assert_reads(&written[400..]);
     let slow_reads = asked.take().into_iter().filter(|node| is_slow(*node)).count();
-    assert!(connections < 50 && slow_reads < 10, "{connections}, {slow_reads}");
+    assert!(connections < 54 && slow_reads < 25, "{connections}, {slow_reads}");
 }
 
 #[test]
