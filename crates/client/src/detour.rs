@@ -7,7 +7,7 @@ use baton_rpc::CallError;
 use baton_wire::{
     Call, Level, NodeId, ShardId,
     shard::{Answer, Ask, Detour, Header, Probe, Refusal, Request, Submit},
-    timing::{ASK_AGAIN_AFTER, HOLD},
+    timing::{ASK_AGAIN_AFTER, HOLD, QUEUED_MAX},
 };
 
 use crate::Client;
@@ -15,7 +15,7 @@ use crate::Client;
 /// Silence shows a lost packet only on a link that has ever answered within this time.
 const NEAR_WITHIN: Duration = Duration::from_millis(25);
 /// The longest that a call waits behind earlier ones.
-const QUEUED_MAX: Duration = Duration::from_secs(600);
+const CALL_MAX: Duration = Duration::from_secs(600);
 
 /// A way round to one leader.
 #[derive(Clone, Copy)]
@@ -123,7 +123,7 @@ impl Client {
             None => self.new_bypass(shard, leader)?,
         };
         let reply =
-            Some(self.0.rpc.call(bypass.through, &detour, QUEUED_MAX).await).filter(is_leaders)?;
+            Some(self.0.rpc.call(bypass.through, &detour, CALL_MAX).await).filter(is_leaders)?;
         if !self.is_late(shard, leader) {
             self.0.bypasses.borrow_mut().insert(shard, bypass);
         }
@@ -146,18 +146,20 @@ impl Client {
                 return reply;
             }
             let (now, mut deadline) = (host.now(), self.deadline(leader, sent, timeout));
+            let probes = self.probes(header.shard, leader);
             if host.level().get() >= Probe::LEVEL {
-                if now >= sent + ASK_AGAIN_AFTER.max(timeout)
-                    && now >= deadline
-                    && self.is_late(header.shard, leader)
-                {
-                    return Ok(Err(Refusal::Working));
-                }
                 self.probe(leader, header);
-                deadline = deadline.max(self.probes(header.shard, leader).late_until + HOLD * 2);
+                deadline = deadline.max((probes.late_until + HOLD * 2).min(sent + ASK_AGAIN_AFTER));
             }
             if now >= deadline {
-                return Err(CallError::TimedOut);
+                // A leader that is there has dropped it for its age, even if it has caught up since.
+                let is_there = now < probes.late_until.max(probes.answered_at + timeout);
+                let was_dropped = is_there && now - sent >= QUEUED_MAX;
+                return if was_dropped {
+                    Ok(Err(Refusal::Working))
+                } else {
+                    Err(CallError::TimedOut)
+                };
             }
             look_at = deadline.min(now + HOLD);
         }
@@ -185,7 +187,7 @@ impl Client {
 
     async fn call_noted<C: Call>(&self, node: NodeId, request: &C) -> Result<C::Reply, CallError> {
         let sent = self.0.host.now();
-        let reply = self.0.rpc.call(node, request, QUEUED_MAX).await?;
+        let reply = self.0.rpc.call(node, request, CALL_MAX).await?;
         let arrived = self.0.host.now();
         let last = LastReply { sent, arrived, quickest: arrived - sent };
         let mut replies = self.0.last_replies.borrow_mut();

@@ -5,6 +5,7 @@ use std::{
     collections::VecDeque,
     mem,
     rc::Rc,
+    time::Duration,
 };
 
 use baton_host::{Host, Signal};
@@ -24,6 +25,8 @@ use crate::{
 
 /// The most entries applied before other tasks get a turn.
 const APPLY_BATCH: usize = 1024;
+/// The same in time. A node that is catching up with some groups may be leading others.
+const APPLY_FOR: Duration = Duration::from_millis(5);
 
 pub(crate) struct Replica<M: Machine> {
     pub me: ReplicaId,
@@ -148,19 +151,20 @@ impl<M: Machine> Replica<M> {
     }
 
     /// The second half of a flush. It says whether another is needed.
-    pub fn apply_committed(&self) -> Option<NextFlush> {
+    pub fn apply_committed(&self, host: &Host) -> Option<NextFlush> {
         let (mut needs_flush, mut has_urgent_answer) = (false, false);
-        let mut next = None;
+        let (mut next, mut until) = (None, None);
         for count in 1.. {
             let Some((index, entry)) = self.next_committed() else { break };
             if has_urgent_answer {
                 next = Some(NextFlush::AfterAnswers);
                 break;
             }
+            let until = *until.get_or_insert_with(|| host.now() + APPLY_FOR);
             has_urgent_answer = self.is_urgent(index);
             needs_flush |= matches!(entry.content, Content::Membership(_));
             self.store.health.check(self.apply(index, entry));
-            if count == APPLY_BATCH {
+            if count == APPLY_BATCH || host.now() >= until {
                 needs_flush = true;
                 break;
             }

@@ -24,6 +24,8 @@ pub struct Plan {
     pub has_snapshots: bool,
     /// The storage nodes are dealt out to this many.
     pub racks: u32,
+    /// What each step of a leader's work takes. With any, some of it is deferred, and so runs in another order.
+    pub step_cost: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,6 +162,7 @@ impl Plan {
             tuning: if rng.chance(cramped) && may_fail { Tuning::Cramped } else { Tuning::Shipped },
             has_snapshots: rng.chance(0.4) && has_jobs,
             racks: if trouble == Trouble::Strain { rng.pick(&[2, 3, 3, 3, 4]) } else { u32::MAX },
+            step_cost: Duration::ZERO,
         }
     }
 }

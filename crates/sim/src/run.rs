@@ -4,6 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, Level, NodeId, Role, fs::Kind};
+use baton_world::World;
 use futures::{
     FutureExt,
     future::{join, join_all},
@@ -42,6 +43,9 @@ pub fn run(plan: &Plan) -> Report {
     let cluster = Cluster::found(plan.seed, racks, plan.tuning);
     (0..plan.workstations).for_each(|_| _ = cluster.add(None));
     let (world, pace) = (cluster.world.clone(), Rc::new(Pace::new(plan.idle)));
+    if !plan.step_cost.is_zero() {
+        world.spawn(charge_for_steps(world.clone(), plan.step_cost));
+    }
     let nemesis = Nemesis::new(&cluster, &pace);
     let outcome = world.block_on(exercise(plan, &cluster, &pace, &nemesis));
     let mut violations = check(&cluster.history, outcome.as_deref().unwrap_or_default());
@@ -55,6 +59,17 @@ pub fn run(plan: &Plan) -> Report {
         violations.push(Violation::new("memory", format!("these outlived their death: {leaks:?}")));
     }
     Report { violations, calls, faults, virtual_time, trace }
+}
+
+/// It goes on, since nodes join and restart.
+async fn charge_for_steps(world: World, cost: Duration) {
+    loop {
+        for node in world.nodes() {
+            world.set_step_cost(node, Role::Shard, cost);
+            world.set_step_cost(node, Role::Council, cost);
+        }
+        world.sleep(Duration::from_millis(500)).await;
+    }
 }
 
 async fn exercise(

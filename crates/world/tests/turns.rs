@@ -81,6 +81,16 @@ fn one_senders_backlog_delays_no_other() {
 }
 
 #[test]
+fn requests_that_go_first_keep_no_other_out() {
+    let server = Server::start();
+    let flood = server.send(1, Job::First, 1000, Duration::ZERO);
+    let lone = server.send(2, Job::InTurn, 1, 10 * MILLI);
+    let later_flood = server.send(3, Job::First, 5000, 500 * MILLI);
+    let (_, lone) = server.world.block_on(join(join(flood, later_flood), lone));
+    assert!(lone.0 == 1 && lone.1 < 1100 * MILLI, "{lone:?}");
+}
+
+#[test]
 fn requests_that_are_woken_together_delay_no_probe() {
     let server = Server::start();
     let probe = async {

@@ -3,12 +3,13 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use baton_host::Gate;
-use baton_sim::{Mount, name};
+use baton_sim::{Mount, Plan, name, run};
 use baton_wire::{
     Call, Cast, Ino, NodeId, Role,
     council::{BeginRevoke, Revoke},
     fs::{Kind, SetAttr},
     shard::{Detour, Doubt},
+    timing::QUEUED_MAX,
 };
 use baton_world::Verdict;
 use futures::future::join_all;
@@ -16,7 +17,8 @@ use futures::future::join_all;
 use crate::script::*;
 
 const MOUNTS: u32 = 200;
-const THREADS: u64 = 16;
+/// With all of them busy, a request waits for longer than a leader keeps it.
+const THREADS: u64 = 48;
 const FILES: u64 = 4000;
 const PACKET_COST: Duration = Duration::from_micros(40);
 const STEP_COST: Duration = Duration::from_micros(200);
@@ -141,11 +143,19 @@ fn a_swamped_leaders_pause_costs_one_term_and_no_work_ten_seconds_later() {
         let after = farm.goodput(stage, 4, 10 * SECOND).await;
         println!("{before} and {after}, {} terms", farm.term(stage).await - term);
         farm.stop(stage).await;
-        assert_all_near_the_best(&[before, after]);
+        assert!(before > CAPACITY * 3 / 4 && after * 10 >= before * 9, "{before} and {after}");
         // The shard also goes back to the node that the council prefers.
         assert!((term + 1..=term + 2).contains(&farm.term(stage).await));
         assert_eq!(sent(stage, &[Revoke::METHOD, BeginRevoke::METHOD]), 0);
     });
+}
+
+#[test]
+fn work_that_is_deferred_gives_no_wrong_answer() {
+    for seed in (0..16).map(|seed| seed + 16 * seed_offset()) {
+        let plan = Plan { step_cost: MILLI, ..Plan::new(seed) };
+        assert_eq!(run(&plan).violations, [], "seed {seed}");
+    }
 }
 
 #[test]
@@ -161,7 +171,9 @@ fn a_mount_that_is_cut_off_from_a_swamped_leader_goes_round() {
         let mount = stage.mount(node);
         let set = SetAttr { mode: Some(0o640), ..SetAttr::default() };
         let calls = farm.files[..4].iter().map(|file| mount.set_attr(*file, set));
-        assert!(stage.within(6 * SECOND, join_all(calls)).await.iter().all(Result::is_ok));
+        assert!(
+            stage.within(QUEUED_MAX + 6 * SECOND, join_all(calls)).await.iter().all(Result::is_ok)
+        );
         farm.stop(stage).await;
     });
 }
