@@ -22,12 +22,17 @@ use crate::{
     files::{File, Open},
 };
 
+/// How often the shard may answer one patch with `EIO`. Once is no proof: it says that of a change that was cancelled
+/// along with another, or whose chunk came too late. But it does for good if the pages have passed on.
+const REFUSALS_MAX: u32 = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Kept {
     /// It gets its first only from whoever has the file's turn.
     patches: RefCell<VecDeque<Rc<Patch>>>,
+    /// How often a change to the file has been answered with `EIO`, since the first patch was taken up.
+    refusals: Cell<u32>,
     /// The file's progress when [`Client::await_commits`] last gave up on them.
     pub(crate) stuck_at: Cell<Option<u64>>,
 }
@@ -56,6 +61,12 @@ impl Client {
         match self.session_id().filter(|_| self.has_kept_stores(ino)) {
             Some(session) => Ok(session),
             None => self.session().await.or_else(|error| self.session_id().ok_or(error)),
+        }
+    }
+
+    pub(crate) fn note_refusal(&self, ino: Ino) {
+        if let Some(file) = self.file_if_open(ino) {
+            file.kept.refusals.update(|refusals| refusals.saturating_add(1));
         }
     }
 
@@ -131,13 +142,17 @@ impl Client {
 
     async fn save_at_last(&self, patch: &Patch, session: SessionId) -> Result<()> {
         let Patch { open, offset, before, after } = patch;
+        let refusals = &open.file.kept.refusals;
+        refusals.set(0);
         loop {
             // Each try would otherwise fail at once, and be logged.
             while self.usable_session().is_none() {
                 self.0.host.sleep(RETRY_PAUSE).await;
             }
             match self.lay_patch(open, *offset, before, after.clone()).await {
-                Err(error) if self.may_yet_save(open, session, error) => {
+                Err(error)
+                    if refusals.get() < REFUSALS_MAX && self.may_yet_save(open, session, error) =>
+                {
                     self.0.host.sleep(RETRY_PAUSE).await
                 }
                 outcome => return outcome,
@@ -145,8 +160,8 @@ impl Client {
         }
     }
 
-    /// Whether a patch has failed only for want of an answer. The shard refuses none with `EIO` for good, unless its
-    /// pages are from an earlier session. One that has landed unseen can be repeated, since nothing has come between.
+    /// Whether a patch may have failed only for want of an answer. One that has landed unseen can be repeated, since
+    /// nothing has come between.
     pub(crate) fn may_yet_save(&self, open: &Open, session: SessionId, error: Errno) -> bool {
         error == Errno::IO
             && self.session_is(session)

@@ -22,7 +22,8 @@ A try that has landed unseen does no harm when repeated, since nothing can have 
 | Lay kept bytes over reads, as the buffer's are | Every path that reads would need a second overlay, to answer during an outage in which it mostly cannot ask the shard anyway. |
 | Drop kept bytes when another node has waited for 14 s, as for a buffer | The mount cannot tell whether it or the chunk's stores are cut off. The other node gets `EIO` after a minute instead. |
 
-**A mistake on the way.** The first version tried again five times a second while the council was down, and logged each failure. It now waits for the council first.
+**Mistakes on the way.** The first version tried again five times a second while the council was down, and logged each failure. It now waits for the council first.
+It also took every `EIO` in a live session for silence. But the shard refuses for good a write-back whose pages have passed on, and that would have been kept for ever. Eight such answers now make a loss.
 
 **Tests.** `kept_stores` in the simulator. In the suite `mappings`, `outages::a_store_outlasts_an_outage_that_its_session_does`, which was an expected failure, and `outages::an_msync_fails_in_an_outage_and_succeeds_after_it`.
 

@@ -118,6 +118,20 @@ fn kept_stores_end_with_their_session_and_are_reported_though_the_file_has_been_
     });
 }
 
+/// As when direct I/O dirties a page that has been yielded.
+#[test]
+fn stores_whose_pages_have_passed_on_are_dropped_and_hold_nobody_up() {
+    play(async |s| {
+        let mapper = Mapper::of_new_file(s).await;
+        let (ino, rival) = (mapper.ino, s.b.client());
+        s.b.open(ino, true).await.unwrap();
+        run_on(&s.b, async move { drop(rival.claim_pages(ino, 0).await.unwrap()) }).await;
+        mapper.write_back(8, 1, 2).await.unwrap();
+        assert_eq!(s.within(5 * SECOND, s.a.sync(mapper.handle)).await, Err(Errno::IO));
+        assert_eq!(s.within(SECOND, s.a.get(ino)).await.unwrap(), big(1));
+    });
+}
+
 #[test]
 fn each_other_mounts_fsync_fails_once_for_stores_that_a_live_mount_has_dropped() {
     for is_unmapped in [false, true] {
