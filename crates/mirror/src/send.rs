@@ -29,6 +29,11 @@ const INODES_AT_ONCE: usize = 1024;
 const SHARD_REQUESTS_AT_ONCE: u64 = 128;
 /// From the moment that they are asked of a store until the receiver has written them.
 const BYTES_AT_ONCE: u64 = 64 << 20;
+/// The sizes of the files that have been begun and take several puts, all of which a pass that is cut short has sent
+/// in vain. It is several times [`BYTES_AT_ONCE`], since each also spends two round trips on sending nothing.
+const UNFINISHED_BYTES_MAX: u64 = 3 * BYTES_AT_ONCE;
+/// No file counts for more than this. It takes four to have [`BYTES_AT_ONCE`] under way.
+const UNFINISHED_FILE_MAX: u64 = UNFINISHED_BYTES_MAX / 4;
 const PUTS_OF_A_FILE_AT_ONCE: usize = 16;
 /// Extents are sent together up to this size.
 const PUT_LEN: u64 = 1 << 20;
@@ -64,6 +69,7 @@ pub struct Sender<'a> {
     compares_all: Cell<bool>,
     requests: Gate,
     bytes: Gate,
+    unfinished: Gate,
     /// Whatever could be come upon twice.
     seen: RefCell<Set<Ino>>,
     is_inside: RefCell<Map<Ino, bool>>,
@@ -89,6 +95,7 @@ impl<'a> Sender<'a> {
             compares_all,
             requests,
             bytes,
+            unfinished: Gate::new(UNFINISHED_BYTES_MAX),
             seen,
             is_inside,
             failed,
@@ -236,6 +243,8 @@ impl<'a> Sender<'a> {
         if batches.len() == 0 {
             return self.put(id, true, &first, last).await;
         }
+        let len: u64 = ranges.iter().map(|it| it.end - it.start).sum();
+        let _begun = self.unfinished.enter(len.min(UNFINISHED_FILE_MAX)).await;
         self.put(id, true, &[], None).await?;
         let puts = [first].into_iter().chain(batches);
         let puts = puts.map(async |batch| self.put(id, false, &batch, None).await);
