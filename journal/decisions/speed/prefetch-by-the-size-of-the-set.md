@@ -78,6 +78,7 @@ Two got worse. A set that does not fit has 9% more misses in its first 20 s, and
 - **Where the set does not fit, 200 tiles take about 80 round trips,** or 220 ms. The program asks for one at a time, and nothing names the next.
 - **Where it fits, the first five tasks are slow, and a short job fetches far more than it reads:** 1.8 GB, of which 21 tasks read 0.3.
   A MB costs a mount 3.5 ms of CPU here. On the farm's virtual machines it costs about 10, much of it in touching new pages, and as much again in their tunnels. So a node with one such core needs 40 s for the set.
+- **Memory that only seems to be available is filled once.** Three mounts shared 2,700 MiB, which each took for its own. They stopped guessing at 1,250 to 1,570 MB, and their kernels had read 100 to 150.
 - **A task that meets the publisher waits for its commit:** 9 to 33 ms in `open`, and two or three misses.
 - **A replaced scene costs two or three round trips.** Fetching it ahead would give each rename 400 more holders, for a file that few of their next tasks read.
 - A warm task still makes 440 requests for its opens and closes, 100 lookups of new absent names, and 155 `GETXATTR`s: 20 to 25 ms.
