@@ -10,7 +10,7 @@ For the set that does not fit, the three had 1,500 MiB of memory between them an
 - **A miss is one round trip,** to a store. The token and the extents came with the directory. Fetching at `open` would overlap 50 µs of 2,700, and the offset is not known then. So only fewer misses help.
 - **A set that fits was warm at a mount's twelfth task,** 47 s into the job. That is the limit for a p99 of 100 ms: it allows about eight misses, and with a flat tail that takes nine tenths of the set.
 - **A set that does not fit cost 11 bytes for each one read, and gained nothing.** Guesses pushed out what had been read. Its misses fell to 53 by the fifth task, and were back at 80 by the ninth.
-- **That farm's set probably did fit.** Small files go to the kernel, and five nodes had 20 GiB. The next run there fetched 9 MB a second on each node while its cores were 62% idle, so the throttle held it back.
+- **That farm's set probably did fit.** Small files go to the kernel, and five nodes had 20 GiB. The next run there fetched 9 MB a second on each node while its cores were 62% idle, so the throttle probably held it back.
 
 ## Telling the two apart
 
@@ -56,6 +56,14 @@ These were not measured by themselves.
 - Guesses have their own hedger, so they do not put off a reader's hedge or spend its budget.
 - Only two pieces go beside a reader's miss, not eight, and none while a write waits for its stores.
 - A reader that opens a republished file before [it has been fetched again](fetching-a-changed-file-again.md) has all of it fetched at once. That is about a third of `shot`'s tasks.
+
+## The throttle took a neighbour for the network
+
+400 nodes on 80 machines then ran `shot` with these changes. 70 to 100 s into the job the median node was still fetching 7 MB a second, with the cores two thirds idle, and its tiles took 114 ms.
+The run before had 260 ms, but at 30 to 70 s, so the two do not compare. The p99 was 10.6 s. One machine had a median of 11.6 s, where the next had 0.5, and one host took 70% of its CPU.
+
+By reading, the throttle's round trip was the quickest fetch of all, and each node there has four stores on its own machine. Beside those every other fetch was late, and a wait earned a tenth of its due. A rack would do the same.
+It is now the least lower quartile of 16 fetches in a row. In the simulator, with one store in twelve near and the others 4 ms away, 100 MB took 2,520 ms before and 230 after. The farm's logs cannot confirm that this was its cause.
 
 ## Other workloads
 

@@ -14,7 +14,7 @@ const PIECE_MIN: usize = 64 << 10;
 const WINDOW_MAX: f32 = 8.0;
 /// Beside a reader's fetch, whose answer would wait while those before it are decrypted and verified.
 const WINDOW_BESIDE_READER: f32 = 2.0;
-/// A fetch has queued if it takes this much longer than twice the quickest.
+/// A fetch has queued if it takes this much longer than two round trips.
 const QUEUEING: Duration = Duration::from_millis(2);
 /// The window closes once so many in a row have. A queue on our way delays every fetch, as LEDBAT's filter assumes.
 /// One that is late alone has met a distant or busy store, and among hundreds there always are some.
@@ -27,8 +27,11 @@ const REST_FACTOR: u32 = 4;
 const REST_MAX: Duration = Duration::from_secs(1);
 /// After a fetch has queued, no piece goes beside a reader's for this long: that would queue behind it.
 const CROWDED_FOR: Duration = Duration::from_secs(1);
-/// After this long the quickest fetch is forgotten, in case the network has changed.
-const QUICKEST_FOR: Duration = Duration::from_secs(600);
+/// The round trip is the least lower quartile of so many fetches in a row. The quickest of all may be from a store on
+/// this machine or in its rack, beside which every other would seem to queue.
+const BATCH: usize = 16;
+/// After this long it is forgotten, in case the network has changed.
+const ROUND_TRIP_FOR: Duration = Duration::from_secs(600);
 
 pub struct Throttle {
     bytes_per_second: u64,
@@ -40,12 +43,14 @@ pub struct Throttle {
     halved_at: Time,
     rests_until: Time,
     crowded_until: Time,
-    quickest: Option<(Duration, Time)>,
+    round_trip: Option<(Duration, Time)>,
+    /// What the fetches of this batch took, quickest first.
+    batch: Vec<Duration>,
 }
 
 impl Throttle {
     pub fn new(bytes_per_second: u64) -> Self {
-        let (bucket_full_at, in_flight, halved_at, rests_until, quickest) = Default::default();
+        let (bucket_full_at, in_flight, halved_at, rests_until, round_trip) = Default::default();
         let window = 2.0;
         Self {
             bytes_per_second,
@@ -56,13 +61,18 @@ impl Throttle {
             halved_at,
             rests_until,
             crowded_until: Time::default(),
-            quickest,
+            round_trip,
+            batch: Vec::new(),
         }
     }
 
     /// What a fetch from another node takes when nothing is in its way.
     pub fn round_trip(&self) -> Duration {
-        self.quickest.map_or(Duration::ZERO, |(took, _)| took)
+        self.round_trip.map_or_else(|| self.lower_quartile(), |(took, _)| took)
+    }
+
+    fn lower_quartile(&self) -> Duration {
+        self.batch.get(self.batch.len().saturating_sub(1) / 4).copied().unwrap_or_default()
     }
 
     /// The most that can be fetched at once.
@@ -98,8 +108,13 @@ impl Throttle {
     /// A fetch from another node, a reader's or our own, has just ended. Unless it `was_warm`, it may have needed a new connection.
     pub fn measured(&mut self, asked: Time, now: Time, was_warm: bool) {
         let took = now - asked;
-        if self.quickest.is_none_or(|(least, at)| took < least || now - at > QUICKEST_FOR) {
-            self.quickest = Some((took, now));
+        self.batch.insert(self.batch.partition_point(|other| *other < took), took);
+        if self.batch.len() == BATCH {
+            let new = self.lower_quartile();
+            if self.round_trip.is_none_or(|(least, at)| new < least || now - at > ROUND_TRIP_FOR) {
+                self.round_trip = Some((new, now));
+            }
+            self.batch.clear();
         }
         let round_trips = if was_warm { 2 } else { 2 + COLD_ROUND_TRIPS };
         let late = took.saturating_sub(self.round_trip() * round_trips + QUEUEING);

@@ -351,6 +351,26 @@ fn one_distant_store_in_six_does_not_stop_prefetch() {
 }
 
 #[test]
+fn nor_does_one_store_on_the_readers_own_machine() {
+    let farm = Farm::new(1, 13, &[[0, 1, 2], [4, 5, 6], [7, 8, 9], [10, 11, 12]]);
+    let written = farm.mount(HEAD).write(400, 256 * KIB);
+    let mount = farm.mount_with(READER, Config::default());
+    mount.kernel.takes.set(true);
+    let delay = Duration::from_micros(100)..Duration::from_micros(150);
+    farm.world.set_weather(Weather { delay, ..Weather::default() });
+    farm.world.set_filter(|envelope| match envelope.from.node {
+        READER | NodeId(5) => Verdict::Pass,
+        _ => Verdict::Delay(ms(4)),
+    });
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    let began = farm.world.now();
+    while mount.kernel.blocks.get() < 400 * 8 {
+        farm.world.run_for(ms(10));
+    }
+    assert!(farm.world.now() - began < ms(500), "{:?}", farm.world.now() - began);
+}
+
+#[test]
 fn a_writers_wait_for_the_stores_is_no_pause() {
     let (farm, mount, written, _) = textures(1, ms(40));
     mount.kernel.takes.set(true);
