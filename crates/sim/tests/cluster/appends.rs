@@ -305,7 +305,8 @@ fn an_overtaken_append_waits_for_a_mount_that_looks_at_the_log_unless_it_is_open
             };
             looker.append_at_end(ino, *handle, text("x")).await.unwrap();
             looker.close(*handle).await.unwrap();
-            // Its refresh finds the file closed.
+            // This uses up the loan that its append has earned. The next append then finds that it has the file closed.
+            looker.stat(ino).await.unwrap();
             second.append_at_end(ino, *other, text("x")).await.unwrap();
             let client = looker.client();
             let appender =
