@@ -26,4 +26,4 @@ Revocations that settle together share one pass over the watches.
 
 **Cost.** A mount that dies alone is revoked as soon as before. When eight or more fall silent together, their revocations begin up to 1.4 s later. Those of dead mounts cannot settle sooner than 2.1 s after the death in any case.
 
-**Tests.** `revocations.rs` in the simulator's `cluster` suite.
+**Tests.** `revocations.rs` in the simulator's `cluster` suite. Three of its four fail without the fix, and the fourth bounds the time to a revocation. The tester's case with 40 real mounts has not been run again.

@@ -19,7 +19,7 @@ It took more messages than the directory did.
 | `Settle` | 2.1 | 0.7 | 1.3 | 0.06 |
 | refreshes | 4.3 | 1.4 | 3.4 | 1.4 |
 
-The real mounts' second column is from a build that missed the first of a caller's two looks.
+The real mounts' second column is from a build that missed the first of a caller's two looks. That has been mended, and not counted again.
 
 **A look that is part of an `open` for writing says so.** A mount that is shown a file may hold it by `O_PATH`, so it counts as a reader, whom [no overlap spares](overtaken-appends.md). That lasted from its `LOOKUP` to its `OPEN`.
 If a refresh met the `open`, it lasted until the `close`, since the kernel's reference passed for such a descriptor. So each append waited for the slowest of all who were opening the file.
@@ -33,13 +33,14 @@ If a refresh met the `open`, it lasted until the `close`, since the kernel's ref
 It is done only for a log whose last append here met another appender, so appends that take turns still borrow the token. It needs Linux 6.16, and a caller that uses `open` or `openat`.
 
 **The last append waits to be overtaken.** With over 16 mounts to refresh, and an overlap within the last 100 ms, it waits 0.25 ms for each of them, up to 25 ms. That is about what their refreshes cost.
+By itself, in the simulator, it takes 100 mounts that each append once within 0.5 s from 3,763 refreshes to under 800.
 So the last append of a burst can take 25 ms longer. In the table of costs, 64 mounts that append four times take 27 round trips, not 11, with half the refreshes. A lone append does not wait. Sending the refreshes in growing waves would need no timer, but would cost every lone append three more round trips. It was not built.
 
 ## The frames' directory
 
 **A look no longer holds changes up.** The leader builds the answer to a `stat` or a listing at once, and holds it until what was kept through the changes so far has been recalled. To the mount that is a slow network.
 [We had rejected that](../../bugs/stalls/surge-3-a-busy-directory-after-a-new-term.md), since a request is held for only 300 ms and its retry must begin again. So after three rounds in a row of over 120 ms the leader falls back to making changes wait.
-A dead mount makes one slow round, not three, so it no longer stops the directory for 2 s whenever somebody looks.
+A dead mount makes one slow round, not three, so it no longer stops the directory for 2 s whenever somebody looks. In the test, a create and rename beside one stuck holder and a viewer took 3.1 s, and now take under 50 ms.
 
 **Marks are found by hash, and those of the leader's own mount are kept apart.** On 400 nodes, about a third of the thread was in `kept_through` and the searches under it. We put that down to `is_held_here`, which each change calls, and which went through every outstanding unlink.
 
