@@ -49,6 +49,10 @@ That was 3.9 of the 15.3 requests of a task under `crowd render`, and is now 1.3
 
 ## What stands in the way
 
+On 400 real nodes, with these changes and [those for overload](../../../docs/overload.md), `render --fsync` did 833 tasks a second with four threads and 964 with sixteen. It had done 718 with four. Each is one run, on different machines.
+A task took 12.7 requests, not 17, and its record 35 ms, not 121. **The target of 1,000 is missed, and the limit is the directory's thread.** Of 12 s it ran for 8.2 and waited for a core for 3.5, which is 0.8 ms a task.
+Copying was 9% of that time, and no other function of ours reached 8%.
+
 - A task is still four commits and a lookup at the directory's leader, and one commit, four queries and a refresh at the manifest's. The lookup is of the rename's target, and [must be made](round-trips-of-a-tasks-writes.md#a-renames-target).
 - The rest of the profile is flat. Copying large futures is 2% of the thread, and allocating 12%, in many small places. Raft already sends an entry to only two followers at once, with all others of its turn.
 - A mount that has kept nothing still sends one `Return` after its last change. Only the leader knows that there is no mark, and the answer has no field to say so.
