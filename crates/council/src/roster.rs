@@ -21,6 +21,7 @@ use crate::{
 const SILENT_AFTER: Duration = Duration::from_secs(2);
 /// When more nodes than this, and more than one in so many, are overdue together, the cluster is
 /// starting or we are overloaded. Marks would only add to the work, so they wait for a whole lease.
+/// While nodes are starting, the first number is enough.
 const CROWD_MIN: usize = 32;
 const CROWD_SHARE: usize = 4;
 /// A capacity is logged again when it differs by more than one part in this many.
@@ -43,6 +44,8 @@ pub struct Roster {
     listed: BTreeMap<NodeId, u64>,
     /// A version that every node in touch has acknowledged.
     witnessed: u64,
+    /// For how much longer nodes count as starting, since one has registered.
+    starting_for: Duration,
 }
 
 #[derive(Default)]
@@ -91,6 +94,7 @@ impl Roster {
 
     /// The node has started again, so what it reported before may no longer be so.
     pub fn forget(&mut self, node: NodeId) {
+        self.starting_for = SILENT_AFTER;
         self.agents.remove(&node);
     }
 
@@ -192,6 +196,7 @@ impl Roster {
     /// Counts time spent listening.
     pub fn tick(&mut self, map: &ClusterMap, listened: Duration) {
         self.call_roll(map);
+        self.starting_for = self.starting_for.saturating_sub(listened);
         for (&node, info) in &map.nodes {
             if info.standing == Standing::Removed {
                 self.agents.remove(&node);
@@ -213,7 +218,8 @@ impl Roster {
     pub fn corrections(&self, map: &ClusterMap) -> Vec<(NodeId, Condition)> {
         let overdue =
             self.agents.values().filter(|heard| (SILENT_AFTER..LEASE).contains(&heard.silence));
-        let is_crowd = overdue.count() > CROWD_MIN.max(self.agents.len() / CROWD_SHARE);
+        let share = if self.starting_for.is_zero() { self.agents.len() / CROWD_SHARE } else { 0 };
+        let is_crowd = overdue.count() > CROWD_MIN.max(share);
         let (silent_after, mut stale) = (if is_crowd { LEASE } else { SILENT_AFTER }, Vec::new());
         for (&node, heard) in &self.agents {
             let Some(info) = map.nodes.get(&node) else { continue };

@@ -251,7 +251,9 @@ impl CouncilLink {
             None if !is_member => 0,
             // The whole map is on its way, and there is no window to lose.
             None if silences == 0 && self.0.proven.get() == Some(route) => DOUBLINGS_MAX,
-            _ => silences.saturating_sub(SILENCES_EXPLAINED).min(DOUBLINGS_MAX),
+            None => silences.saturating_sub(SILENCES_EXPLAINED).min(DOUBLINGS_MAX),
+            // A mount would take any longer wait for a pause of its own, and so be late to find that it is cut off.
+            Some(true) => (silences > SILENCES_EXPLAINED).into(),
         }
     }
 

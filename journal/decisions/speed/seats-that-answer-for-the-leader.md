@@ -15,7 +15,8 @@ It applies from level 10, in a cluster of over 512 nodes (`ClusterMap::is_crowde
 - **The leader sends each change once for each round.** The seat brings each caller to exactly the leader's version from its own replica. It must not go further, since a revocation reuses a notice that the leader has not shown the mount.
 - **The leader sends callers away** (`callers.rs`), with the redirect that they already follow. They stay with the seat that answers, so an election moves only a quarter of them, 2 s later. Whoever comes straight back is served, so a mount needs to reach only one seat.
 - **Each seat nudges its own callers,** so nobody is dialled. While changes keep coming, the gap between nudges doubles three times, and a mount acknowledges early only if it was nudged.
-- **A caller's patience doubles** from its second silence in a row, up to 2.4 s. A seat holds a call through an election for 300 ms, where it was 100.
+- **A caller's patience doubles** at its second silence in a row, to 1.2 s, and again if it has no map. A seat holds a call through an election for 300 ms, where it was 100.
+- **A seat ranks calls** for [its queue](../../../docs/overload.md#the-council): renewals, then whole maps, then joins.
 - **The council keeps as many changes as the map has entries,** where it kept 1,024.
 - **A report says which map its sender has,** beside the one that it has stored. An agent was sent the whole map again until its disk had the first. We found that only by counting large packets.
 
@@ -32,8 +33,14 @@ Windows still run from the sending, and the leader still notes each before it an
 | the same | 10% | 1 | 0 | 11.5 | 143 |
 | rounds | 16% | 0 | 0 | 0.1 | |
 | rounds | 10% | 0, 1 | 0 | 0.09, 4.2 | 119 |
+| rounds, and ranks | 10% | 0, 0 | 0 | 0.1, 0.1 | |
 
 The changes to nudges, patience and the history came with the first step, and were not measured by themselves.
+
+[The simulated founding of 1,000 nodes](../../bugs/stalls/the-council-of-1000-nodes.md#in-the-simulator), at 100 µs a packet and 2 ns a byte, had five leaders, 9,101 large packets and mounts without windows for 25 s.
+It now has one leader, 2,039 large packets for 2,000 callers, and every window after 4 s. It also marked 80 nodes silent that were only waiting their turn, so over 32 late nodes now get a whole lease while others are registering.
+
+The simulator's random histories have too few nodes to be crowded. We ran all of its tests once with the threshold at 0, and no checker found a wrong answer.
 
 ## What lost
 
@@ -41,6 +48,7 @@ The changes to nudges, patience and the history came with the first step, and we
 - **Sending a caller on at its first renewal.** One that a broken seat had just turned away then lost its window at the next. Now the leader serves it once first.
 - **Sending a new caller on only once.** Seats turn callers away while they start, so the leader still sent 94 whole maps as 520 nodes were founded.
 - **Passing on every single call.** In the simulator, 1,250 joiners who asked again each 0.5 s kept a slow leader over 0.45 s late, so every answer came after its seat had given up. 291 of 1,500 had a session after 22 s. With the bound, all had one after 10.
+- **A patience of 2.4 s for every mount.** It counts at most 1.2 s of one wait against the cluster, so one that was cut off took over 20 s to give `EIO`. That run with the threshold at 0 found it.
 - **Not built: a mount takes the map from its own agent.** It would halve the seats' bytes at founding, but does nothing for workstations.
 
 ## The costs
@@ -53,4 +61,5 @@ The changes to nudges, patience and the history came with the first step, and we
 
 - **The four seats still send the map once for each caller,** 150 MB each at 1,000 nodes. Beyond a few thousand nodes, agents would have to fetch it from each other.
 - **Each seat has a quarter of the connections.** 2,000 idle mounts took about 9% of a core on each, on that machine.
+- **Stopping all nodes cleanly still costs the square of their number.** Each fetches the map from the leader, and asks every mount whether it is stopping (`baton/src/node/company.rs`). Those fetches now wait their turn. That is from reading, and was not measured.
 - **A small cluster's leader takes a crowd's first calls itself,** until 512 have joined. In the simulator, 1,500 that arrive in the same instant at 250 µs a packet still cost one election.

@@ -6,6 +6,7 @@ use baton_host::{Either, Map, race};
 use baton_rpc::{Rank, Ration, Seed};
 use baton_wire::{
     Address, Call, Cast, Level, NodeId, Role,
+    admin::{GetMap, GetStatus},
     council::{Join, Leave, Led, Nudge, Redirect, Relay, Renew, RenewWithWindow, ResignCouncil},
     map::{ClusterMap, Standing},
     timing::{HOLD, RESIGN_DELAY_MAX},
@@ -58,6 +59,8 @@ const ANYONE: &[Role] = &[Role::Council, Role::Shard, Role::Store, Role::Mount, 
 fn rank(method: u16, is_first: bool) -> Rank {
     match method {
         Join::METHOD | CheckIn::METHOD | Register::METHOD => Rank::InTurn(ENTRY_AWAITED),
+        // Every node that is stopped or reloaded asks for one of these, and they are large.
+        GetMap::METHOD | GetStatus::METHOD => Rank::InTurn(ENTRY_AWAITED),
         _ if is_first => Rank::First,
         _ => Rank::AtOnce,
     }

@@ -671,3 +671,17 @@ fn two_nodes_that_return_to_nearly_empty_disks_move_only_what_they_are_given() {
     let (returned, others): (Vec<_>, Vec<_>) = targets.partition(|to| away.contains(to));
     assert!(returned.len() >= 40 && others.len() <= 10, "{}, {}", returned.len(), others.len());
 }
+
+#[test]
+fn dozens_of_nodes_that_are_late_are_marked_silent_only_once_no_others_are_starting() {
+    let mut model = Model::found(200, 0);
+    let silent = |model: &Model| model.map().nodes.values().filter(|info| info.silent).count();
+    model.up.retain(|node, _| node.0 < 160);
+    for starter in (0..5).map(NodeId) {
+        model.roster.forget(starter);
+        model.report();
+        assert_eq!(silent(&model), 0);
+    }
+    model.report();
+    assert_eq!(silent(&model), 40);
+}

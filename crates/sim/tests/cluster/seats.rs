@@ -198,3 +198,17 @@ fn a_new_mount_waits_for_a_shard_for_as_long_as_others_are_getting_leaders() {
     world.block_on(join(mount.stat(ROOT), start)).0.unwrap();
     world.shutdown();
 }
+
+#[test]
+fn a_dozen_calls_of_a_mount_that_is_cut_off_from_a_crowd_fail_within_twenty_seconds() {
+    play_once(0, async |s| {
+        let node = gather(s).await[0];
+        s.world.isolate(&[node]);
+        let calls = async {
+            for _ in 0..12 {
+                assert!(s.mount(node).stat(ROOT).await.is_err());
+            }
+        };
+        s.within(20 * SECOND, calls).await;
+    });
+}
