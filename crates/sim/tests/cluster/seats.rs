@@ -74,7 +74,7 @@ fn no_window_lapses_when_a_seat_dies_or_stops_or_all_rounds_are_lost() {
         keep_windows(s, &nodes, 2 * WINDOW).await;
         s.world.resume(seats[1]);
         s.start(seats[0]);
-        keep_windows(s, &nodes, LEASE).await;
+        keep_windows(s, &nodes, 2 * LEASE).await;
         assert_shared_evenly(s).await;
     });
 }
