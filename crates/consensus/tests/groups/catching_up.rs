@@ -4,6 +4,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use baton_consensus::Config;
 use baton_wire::NodeId;
+use baton_world::Verdict;
 
 use crate::{
     cluster::{Cluster, MS, SECOND, others},
@@ -59,9 +60,9 @@ impl Busy {
         self.cluster.group(node, 0).map_or(0, |it| count(it.table()))
     }
 
-    /// The table takes 3 s to send, so there is no time for many.
-    fn assert_catches_up(self) {
-        self.cluster.world.run_for(12 * SECOND);
+    /// The table takes 3 s to send.
+    fn assert_catches_up_within(self, limit: Duration) {
+        self.cluster.world.run_for(limit);
         let goal = self.count(self.leader);
         self.cluster.world.run_for(300 * MS);
         assert!(self.count(self.follower) >= goal, "the replica has not caught up");
@@ -69,23 +70,38 @@ impl Busy {
     }
 }
 
-/// They fit the usual allowance, and take more than one message and one tick to send.
+/// They fit the usual allowance. A follower that is busy, or misses a message, needs them some ticks later.
 #[test]
 fn the_entries_after_a_snapshot_are_kept_until_its_receiver_has_them() {
-    (0..3).for_each(|seed| Busy::keeping(512 << 10, seed, 1000, 4000).assert_catches_up());
+    for seed in 0..3 {
+        let busy = Busy::keeping(512 << 10, seed, 600, 4000);
+        let (world, installed) = (&busy.cluster.world, busy.count(busy.leader) / 2);
+        // Only a backlog of entries makes so large a message.
+        world.set_filter(|it| {
+            if it.packet.head.len() + it.packet.bulk.len() > 200_000 {
+                Verdict::Drop
+            } else {
+                Verdict::Pass
+            }
+        });
+        busy.cluster.await_that("a snapshot", || busy.count(busy.follower) > installed);
+        world.run_for(300 * MS);
+        world.clear_filter();
+        busy.assert_catches_up_within(2 * SECOND);
+    }
 }
 
 #[test]
 fn more_entries_are_kept_for_a_larger_table_and_nobody_waits() {
     let busy = Busy::new(3, 400, 4000);
     let longest_wait = busy.longest_wait.clone();
-    busy.assert_catches_up();
+    busy.assert_catches_up_within(12 * SECOND);
     assert!(longest_wait.get() < 50 * MS, "{longest_wait:?}");
 }
 
 #[test]
 fn a_load_that_would_waste_every_snapshot_is_slowed_until_one_has_served() {
-    (4..7).for_each(|seed| Busy::new(seed, 1500, 4000).assert_catches_up());
+    (4..7).for_each(|seed| Busy::new(seed, 1500, 4000).assert_catches_up_within(12 * SECOND));
 }
 
 #[test]
