@@ -244,6 +244,9 @@ impl Caches {
             if self.with_inode(ino, is_short) == Some(true) && self.raise_size(ino).await {
                 peeks = true;
             }
+            // Until the thaw no knock can land, and each would claim the pages from another node in vain.
+            let is_idle_storer = |it: &mut Inode| it.storers > 0 && !it.is_paged;
+            peeks |= self.is_frozen(ino) && self.with_inode(ino, is_idle_storer) == Some(true);
             let peeking = peeks.then(|| peekers.clone());
             let look = async move {
                 let _peeking = peeking;

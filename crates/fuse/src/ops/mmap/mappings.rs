@@ -251,13 +251,17 @@ impl Filesystem {
         };
         // A read may be waiting for the very node that is waiting for us.
         let around_reads = async {
-            let overdue_at = self.host().now() + CUTS_PATIENCE;
+            let (overdue_at, mut known) = (self.host().now() + CUTS_PATIENCE, known);
             loop {
                 self.host().sleep(READS_PATIENCE).await;
                 let is_overdue = self.host().now() > overdue_at;
                 let since = self.caches.now();
+                let fetch = async || self.client.stat(ino).await.ok().map(|attr| (attr, since));
                 if self.caches.may_hold_refresh_up(ino)
-                    && let Ok(attr) = self.client.stat(ino).await
+                    && let Some((attr, since)) = match known.take() {
+                        None => fetch().await,
+                        known => known,
+                    }
                     && self.caches.refresh_around_reads(&attr, since, is_overdue).await
                 {
                     self.caches.refreshed(&attr, began);
