@@ -71,6 +71,16 @@ impl Client {
         self.hold_in_turn(&file).await
     }
 
+    /// Takes it only if there are none. Either answer shows whether another mount may append.
+    pub async fn try_for_write_token(&self, ino: Ino) -> Result<()> {
+        let file = self.file(ino);
+        let _turn = self.take_turn(&file).await?;
+        if file.buffer.borrow().is_none() {
+            self.acquire(self.session().await?, &file).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn hold_in_turn(&self, file: &Rc<File>) -> Result<Hold> {
         // Whoever is waiting for the token goes first, unless a call or a yield keeps it that needs our turn.
         let is_staying = || {

@@ -40,10 +40,13 @@ So that token is still recalled during the commit, and the answer brings a new o
   Waiting until the line is empty would starve it behind writers that never sync.
 - **Nobody is asked about buffering** while there is a line or the file has rival writers. The leader refuses, as it would refuse the token to a writer that did not demand it.
 - **A refresh's attributes spare the `Stat`,** unless the author has kept a token that the `Stat` would recall, or the kernel's size is in doubt.
+  The first version also let such a refresh end one that a lock had begun earlier, which needs newer attributes. That was found by reading, and has no test.
+- **An append beside a local reader first asks for the token, and demands it only if no other mount appends.** It had learned of those from the demand's answer, and so held the token twice, for five commits in turn. Two are left, and six appends took 0.12 s where they took 0.18.
+- **A truncation that waits for the token sends no size probe.** None could land, and each took the file's pages from another node. By itself that took the questions of 32 `ftruncate`s from 799, 745 and 966 to 340, 473 and 798.
 - **An `fsync` settles its own commits while it asks about others'.**
 
 These are the messages that the leader sent, without Raft's, when each real mount made one call, with round trips of 2 ms. One run each, of debug builds on a machine with a load of 150, so turns were slow and waiting requests were repeated often.
-The changes of this section were measured only together.
+The changes of this section were measured only together, and without those to appends and to size probes.
 
 | Call | 14 mounts, before | after | 40 mounts, 0.4.0 | after | Refreshes among those |
 |---|---|---|---|---|---|
@@ -56,10 +59,24 @@ The changes of this section were measured only together.
 | counter under `flock` | 341 | 142 | 2,315 | 533 | 0 |
 | append under `flock` | 248 | 250 | 1,444 | 1,422 | 823 |
 
+## At size, and under a limit
+
+These are release builds, from before the changes to appends and to size probes, which have not been measured so.
+
+| | Before | After |
+|---|---|---|
+| Turns at one lock among 400 machines, a second, with round trips of about 3 ms | 19 | 76 |
+| 400 machines each append beside a local reader, s | not run | 11.5 |
+| The same for 45 mounts of one busy machine, with a sixteenth of a core for each shard thread: the longest call, s | 8.3 | 3.5 and 4.8 |
+| The same for `ftruncate` | 5.2 | 4.3 |
+
+The last two were meant to be within 4 s. The target for the lock is 100.
+
 ## What stands in the way
 
+- **Writes beside a local reader, and truncations, still go in turn,** at two or three commits each. The write token keeps other nodes from cutting the file while the caller raises its kernel's size. A mount that must lower its size adds two commits, for the pages.
 - **Changes of size that are each synced before the next begins cost the square.** Appends under `flock` are such, and so is SQLite's log. The writer may not return before every other kernel has the new size, and the next may not begin before that.
   No kernel can be given a size in advance, since a read would pad the file with zeros, and an append would report a wrong position. So does any change of a file that all hold through a handle that only reads, if a lock puts the changes in turn.
 - **SQLite in WAL mode** sends its page of shared memory from node to node in a loop of retries: 459 yields and 985 changes for 14 inserts. Refreshes were 8% of its messages, and are 3%. Use it on one node at a time.
 - **A request that waits is repeated every 300 ms,** and each tick refreshes the watchers that are behind. Both grow with the mounts times the time taken. At 400 mounts they are 1,300 and 800 messages a second.
-- **A turn is three round trips and a disk's sync.** Less takes a write that returns before it is saved, or a lock that passes from mount to mount with no leader.
+- **A turn at a lock is three round trips and a disk's sync,** and at 400 machines those round trips are 9 or 10 ms of the 13. Less takes a write that returns before it is saved, or a lock that passes from mount to mount with no leader.

@@ -91,8 +91,13 @@ impl Filesystem {
         if file.direct {
             self.save_earlier_stores(ino, args).await;
         }
+        let needs_hold = || file.direct && self.caches.needs_shield(ino) && !will_settle();
+        // Beside other appenders the hold would have to go again, and waiting in line for it costs three commits each.
+        if needs_hold() && may_append() && !self.client.has_write_token_unasked(ino) {
+            Box::pin(self.client.try_for_write_token(ino)).await?;
+        }
         let appended = match file.direct {
-            true if self.caches.needs_shield(ino) && !will_settle() => {
+            true if needs_hold() => {
                 let hold = hold.insert(Box::pin(self.client.hold(ino)).await?);
                 Box::pin(hold.lend_to(place(data))).await?
             }
