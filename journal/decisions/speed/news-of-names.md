@@ -17,6 +17,7 @@ The only way below the square is that a mount need not follow. Most need not: th
 | Movers that need a turn queue at the root's leader before they claim it. The claims still decide, so a lost queue costs only messages. | The cube, where kernels keep the directories |
 | A file's rename is repeated without its attributes, and a batch of new owners costs one `StatEach`. | A question for each change and mount |
 | Transactions with one participant wait in a line there. | Aborts and their retries |
+| A shard's waiting moves from one directory into one other share the lock on moves, and its reading of the ancestors, and run together. | Their going one at a time |
 | One watch for each mount's silence. | The council's square |
 
 ## Numbers
@@ -43,6 +44,13 @@ The changes were measured together, and the kinds of message tell them apart. At
 The queue and the batches took the last row's pushes from 7,600 to 595. Batches took a file rename's pushes from 392 to 102, and the lines took a move's proposals from 129 to 37.
 In the simulator, where every mount has a processor, four times the mounts cost 2.9 times the pushes for moves, and 4 times for owners.
 
+Two changes came after that table.
+
+- **The shared lock.** With lines alone, the tester's case for moves still took 7.3 s at 44 mounts, where it allows 4. With it, 48 moves take under 0.5 s in the simulator, and at most four locks. The case itself was not run again.
+- **Our own threads' walks earn no token.** Every 32 walks through a busy directory asked for its attributes, which the next rename recalled. A mount that followed 100 renames of open files made 15 requests, and now makes 3.
+
+The tester's other three cases, at 44 mounts with a sixteenth of a core for each shard thread, took at most 1.7 s (CROWD-2), 1.7 s (3) and 2.9 s (8) in five layouts each, with no error, new term or revocation.
+
 ## What lost
 
 | Option | Why not |
@@ -64,4 +72,4 @@ In the simulator, where every mount has a processor, four times the mounts cost 
 
 - **The last row is a square, by the argument above.** So is any crowd before Linux 6.18, or whose kernels keep a name below each directory that no cached listing shows, such as an absent one.
 - **Recalls** are now the largest part of most rows. They go in batches, but each mount gets the next as soon as it has answered.
-- **Moves between parents** take one lock for the whole cluster, for about six round trips each.
+- **Moves between different pairs of parents** take one lock for the whole cluster in turn, for about six round trips each.

@@ -51,6 +51,8 @@ const HEAD_START: Duration = Duration::from_millis(40);
 /// A mount normally reports within this time that its caches show its own change.
 const CATCH_UP: Duration = Duration::from_millis(400);
 
+type Sharers = Vec<oneshot::Sender<Rc<MoveLock>>>;
+
 /// What a leader remembers as a coordinator.
 #[derive(Default)]
 pub struct Transactions {
@@ -63,6 +65,8 @@ pub struct Transactions {
     turns: RefCell<Map<(Ino, Name), Gate>>,
     /// This shard's moves of directories ask for their lock one at a time.
     moves: OnceCell<Gate>,
+    /// Those that are waiting for that, by their old parent and their new one.
+    like_moves: RefCell<Map<(Ino, Ino), Sharers>>,
     /// The proposals that are waiting here for each inode's claims, or for the lock on moves.
     lines: RefCell<Map<Ino, Gate>>,
 }
@@ -71,6 +75,7 @@ impl Transactions {
     pub fn tidy_turns(&self) {
         self.turns.borrow_mut().retain(|_, gate| gate.taken() > 0);
         self.lines.borrow_mut().retain(|_, gate| gate.taken() > 0);
+        self.like_moves.borrow_mut().retain(|_, all| all.iter().any(|it| !it.is_canceled()));
     }
 
     pub fn line_for(&self, ino: Ino) -> Gate {
@@ -116,11 +121,18 @@ impl Drop for Transaction {
     }
 }
 
+/// The lock on directory moves, which moves from one directory into one other may share. Each is refused if it would
+/// move an ancestor of either, so none changes the ancestry by which the rest are judged.
+struct MoveLock {
+    ancestry: Ancestry,
+    _held: (Transaction, Option<Permit>),
+}
+
 /// The transactions of one change.
 pub struct Coordinator<'a> {
     leader: &'a Rc<Leader>,
     prepared: Option<Transaction>,
-    move_lock: Option<Transaction>,
+    move_lock: Option<Rc<MoveLock>>,
     move_turn: Option<Permit>,
     backoff: Duration,
     turn: Option<(Ino, Permit)>,
@@ -181,17 +193,27 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn lock_moves(&mut self, from: Ino, to: Ino, order: &mut Order) -> Result<(), Refusal> {
+        let Transactions { moves, like_moves, .. } = &self.leader.transactions;
         if self.move_turn.is_none() {
-            let moves = self.leader.transactions.moves.get_or_init(|| Gate::new(1));
-            self.move_turn = Some(moves.enter(1).await);
+            let (sender, shared) = oneshot::channel();
+            like_moves.borrow_mut().entry((from, to)).or_default().push(sender);
+            match race(shared, moves.get_or_init(|| Gate::new(1)).enter(1)).await {
+                Either::Left(lock) => self.move_lock = lock.ok(),
+                Either::Right(turn) => self.move_turn = Some(turn),
+            }
         }
-        // It would wait in line behind itself.
-        (self.move_lock, order.evidence.ancestry) = (None, None);
-        self.move_lock = self.gather(vec![Step::LockMoves], order).await?.map(|(txn, _)| txn);
-        if self.move_lock.is_some() {
-            let (from, to) = futures::future::join(self.lineage(from), self.lineage(to)).await;
-            order.evidence.ancestry = Some(Ancestry { from: from?, to: to? });
+        if self.move_turn.is_some()
+            && let Some((transaction, _)) = self.gather(vec![Step::LockMoves], order).await?
+        {
+            let lineages = futures::future::join(self.lineage(from), self.lineage(to)).await;
+            let ancestry = Ancestry { from: lineages.0?, to: lineages.1? };
+            let lock = Rc::new(MoveLock { ancestry, _held: (transaction, self.move_turn.take()) });
+            // Those that come later take the lock anew, so that other moves get their turn.
+            let others = like_moves.borrow_mut().remove(&(from, to)).unwrap_or_default();
+            others.into_iter().for_each(|other| drop(other.send(lock.clone())));
+            self.move_lock = Some(lock);
         }
+        order.evidence.ancestry = self.move_lock.as_ref().map(|it| it.ancestry.clone());
         Ok(())
     }
 
@@ -260,8 +282,8 @@ impl<'a> Coordinator<'a> {
 
     /// False, and without yielding, if it needs none or has one.
     async fn take_turn(&mut self, order: &mut Order) -> bool {
-        let (Change::Rename { dir, name, .. }, None, None) =
-            (&order.change, &self.turn, &self.move_turn)
+        let (Change::Rename { dir, name, .. }, None, None, None) =
+            (&order.change, &self.turn, &self.move_turn, &self.move_lock)
         else {
             return false;
         };

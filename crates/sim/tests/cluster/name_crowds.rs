@@ -102,9 +102,46 @@ fn each_moves_its_directory_to_another_parent() {
             let own = name(&format!("task{number}"));
             mount.rename((ROOT, &own), (done, &own), RenameMode::Replace).await.unwrap();
         });
-        // One for the lock, one for the new parent, and one for the directory.
+        // One for the new parent and one for the directory, and a few for the lock that they share.
+        let ends = count(s, FINISH, s.within(500 * MILLI, join_all(moves))).await;
+        assert!(ends <= 2 * MANY + 4, "{ends} ends of transactions");
+    });
+}
+
+#[test]
+fn each_moves_its_directory_to_a_parent_of_its_own() {
+    play_once(0, async |s| {
+        let tasks = crowd(s, MANY, Kind::Dir).await;
+        for (mount, own) in &tasks {
+            mount.make(*own, &name("shot"), Kind::Dir, 0).await.unwrap();
+        }
+        let moves = tasks.iter().map(async |(mount, own)| {
+            let (from, to) = (name("shot"), name(&format!("shot{own}")));
+            mount.rename((*own, &from), (ROOT, &to), RenameMode::Replace).await.unwrap();
+        });
         let ends = count(s, FINISH, join_all(moves)).await;
         assert!(ends <= 3 * MANY, "{ends} ends of transactions");
+    });
+}
+
+/// Half go into the first directory and half into the second, and so does each of those two into the other.
+#[test]
+fn moves_that_share_a_lock_make_no_loop() {
+    play(async |s| {
+        let tasks = crowd(s, FEW, Kind::Dir).await;
+        let moves = tasks.iter().enumerate().map(async |(number, (mount, _))| {
+            let (own, to) = (name(&format!("task{number}")), tasks[(number + 1) % 2].1);
+            mount.rename((ROOT, &own), (to, &own), RenameMode::Replace).await.is_ok()
+        });
+        let moved = join_all(moves).await;
+        assert!(moved[0] != moved[1] && moved[2..].iter().all(|it| *it), "{moved:?}");
+        for (_, dir) in &tasks {
+            let mut at = *dir;
+            for _ in 0..3 {
+                at = s.a.stat(at).await.unwrap().parent;
+            }
+            assert_eq!(at, ROOT);
+        }
     });
 }
 
