@@ -11,7 +11,7 @@ The only way below the square is that a mount need not follow. Most need not: th
 
 | Change | What it removes |
 |---|---|
-| A mount that hears of a directory's move, removal or new owner sends `FUSE_NOTIFY_PRUNE` for it, and for up to 256 names below it that cached listings show. The kernel forgets it only if no working directory, descriptor, mapping, mount or walk holds it or anything below it. The `FORGET` is the proof. | The turns, and every question back |
+| A mount that hears of a directory's move or removal sends `FUSE_NOTIFY_PRUNE` for it, and for up to 256 names below it that cached listings show. The kernel forgets it only if no working directory, descriptor, mapping, mount or walk holds it or anything below it. The `FORGET` is the proof. | The turns, and every question back |
 | Each mount has an outbox. What comes while a message is out goes in the next. After news from several mounts, the next message waits 0.1 ms for each mount that is being told. | A message for each change and mount |
 | The answer lists the changes that are done, and goes once none has finished for 5 ms. | A deadlock: a mount may be unable to follow one change of a batch until another has returned. |
 | Movers that need a turn queue at the root's leader before they claim it. The claims still decide, so a lost queue costs only messages. | The cube, where kernels keep the directories |
@@ -59,12 +59,13 @@ The tester's other three cases, at 44 mounts with a sixteenth of a core for each
 | The new attributes in the push | Not built. They would reach kernels before the author's own has caught up, which a question waits for. |
 | `StatEach` only to fill the cache | Built first. At 40 mounts 2,007 questions were left, probably because a file that has just been recalled from all is not granted. Handing the answer to each asker left 344. |
 | A fixed 10 ms for the answer to the last message | Built first. Mounts that lacked a processor got a message for each change, and each was repeated through a relay: 8,404 and 10,092 messages in the second row. The wait now doubles, up to 160 ms. |
+| Pruning for a new owner too, and whatever a directory's lifetime | Built first. It [left watched directories with no name](../../bugs/stalls/wright-1-a-watched-directory-lost-its-name.md). |
 | A rest after every message | Not built. One mount's serial renames would pay it three times each. |
 | Whole batches answered by one flag, as for owners | It deadlocks until the 2 s are over. So below level 10 each change still has its own message. |
 
 ## What it costs
 
-- A mount that does not use a moved directory looks it up again at its next use, with its unused ancestors and contents. Files of up to 64 KiB below it lose their pages. If a larger one has pages, nothing below is pruned, and the move is followed.
+- A mount that does not use a moved directory looks it up again at its next use, with its contents. Files of up to 64 KiB below it lose their pages. If a larger one has pages, nothing below is pruned, and the move is followed.
 - In a crowd each of a move's three pushes can wait 40 ms at 400 mounts. Beside a mount that is slow to answer, news for it can wait 160 ms.
 - Level 10: a list in the answer to `Push`, the queries `StatEach` and `Turn`, and a flag in `Propose`.
 

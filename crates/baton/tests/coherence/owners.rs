@@ -5,7 +5,7 @@ use std::{
     mem::MaybeUninit,
     os::unix::fs::{PermissionsExt, chown},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::{
@@ -37,6 +37,29 @@ fn a_new_owner_can_change_the_mode_through_a_descriptor_from_before() {
     let file = fs::OpenOptions::new().write(true).open(here).unwrap();
     chown(&there, Some(NOBODY), None).unwrap();
     as_nobody(|| file.set_permissions(Permissions::from_mode(0o600))).unwrap();
+}
+
+/// The watch keeps an inode whose name the kernel lets go of at the rename. Each wait for that would be of about 2 s.
+#[test]
+fn a_watched_directory_holds_up_neither_a_rename_above_it_nor_its_new_owner() {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+    let (cluster, watcher) = (Cluster::up(), inotify::init(CreateFlags::CLOEXEC).unwrap());
+    let is_slow = |round: &_| {
+        let [here, there] = directory(&cluster, *round);
+        fs::create_dir_all(there.join("old/shot")).unwrap();
+        for path in ["", "old", "old/shot"] {
+            fs::read_dir(here.join(path)).unwrap().for_each(|it| _ = it.unwrap().metadata());
+            inotify::add_watch(&watcher, here.join(path), WatchFlags::CREATE).unwrap();
+        }
+        let began = Instant::now();
+        fs::rename(there.join("old"), there.join("new")).unwrap();
+        chown(there.join("new/shot"), Some(NOBODY), None).unwrap();
+        let took = began.elapsed();
+        let mode = Permissions::from_mode(0o700);
+        as_nobody(|| fs::set_permissions(here.join("new/shot"), mode)).unwrap();
+        took > Duration::from_millis(1500)
+    };
+    assert_ne!((0..6).filter(is_slow).count(), 6, "every round waited for the watcher's mount");
 }
 
 #[test]

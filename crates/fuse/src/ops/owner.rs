@@ -196,11 +196,11 @@ impl<T: Rights> OwnersRights for T {}
 impl Filesystem {
     /// Another mount has changed the inode's owner, whom this kernel would refuse without asking.
     pub async fn push_owner(&self, ino: Ino) {
-        self.caches.let_go_of_directory(ino).await;
         let since = self.caches.now();
         if self.caches.with_inode(ino, |_| ()).is_some()
             && let Ok(attr) = self.client.stat_with_others(ino).await
             && self.tellable(attr, since, Need::Reply).await.is_ok()
+            && !self.caches.is_nameless_directory(ino)
         {
             self.caches.push_permissions(self.caches.own_node(ino), PUSH_LIMIT).await;
         }
