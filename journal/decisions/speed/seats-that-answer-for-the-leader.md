@@ -40,6 +40,8 @@ The changes to nudges, patience and the history came with the first step, and we
 [The simulated founding of 1,000 nodes](../../bugs/stalls/the-council-of-1000-nodes.md#in-the-simulator), at 100 µs a packet and 2 ns a byte, had five leaders, 9,101 large packets and mounts without windows for 25 s.
 It now has one leader, 2,039 large packets for 2,000 callers, and every window after 4 s. It also marked 80 nodes silent that were only waiting their turn, so over 32 late nodes now get a whole lease while others are registering.
 
+**On separate machines,** 1,040 nodes on 400 cores were ready 12 s after they had enrolled, with no error and no election. Before, they took 39 s, with 16 leaders and 1,290 `EIO`s. Each is one run, and the second build also had the queue. A restart of all of them has been simulated only, with 520 agents.
+
 The simulator's random histories have too few nodes to be crowded. We ran all of its tests once with the threshold at 0, and no checker found a wrong answer. Three tests failed: one for the patience below, one that also fails on other seeds with no crowd, and one for an `EIO` that a dead writer had rightly caused.
 
 ## What lost
