@@ -34,7 +34,7 @@ It is done only for a log whose last append here met another appender, so append
 
 **The last append waits to be overtaken.** With over 16 mounts to refresh, and an overlap within the last 100 ms, it waits 0.25 ms for each of them, up to 25 ms. That is about what their refreshes cost.
 By itself, in the simulator, it takes 100 mounts that each append once within 0.5 s from 3,763 refreshes to under 800.
-So the last append of a burst can take 25 ms longer. In the table of costs, 64 mounts that append four times take 27 round trips, not 11, with half the refreshes. A lone append does not wait. Sending the refreshes in growing waves would need no timer, but would cost every lone append three more round trips. It was not built.
+So the last append of a burst can take 25 ms longer. In the table of costs, 64 mounts that append four times take 27 round trips, not 11, with half the refreshes. If they open and close the file each time, they take 33, not 17. A lone append does not wait. Sending the refreshes in growing waves would need no timer, but would cost every lone append three more round trips. It was not built.
 
 ## The frames' directory
 

@@ -59,7 +59,7 @@ The tester's other three cases, at 44 mounts with a sixteenth of a core for each
 | The new attributes in the push | Not built. They would reach kernels before the author's own has caught up, which a question waits for. |
 | `StatEach` only to fill the cache | Built first. At 40 mounts 2,007 questions were left, probably because a file that has just been recalled from all is not granted. Handing the answer to each asker left 344. |
 | A fixed 10 ms for the answer to the last message | Built first. Mounts that lacked a processor got a message for each change, and each was repeated through a relay: 8,404 and 10,092 messages in the second row. The wait now doubles, up to 160 ms. |
-| Pruning for a new owner too, and whatever a directory's lifetime | Built first. It [left watched directories with no name](../../bugs/stalls/wright-1-a-watched-directory-lost-its-name.md). |
+| Pruning for a new owner too, and whatever a directory's lifetime | Built first. It [left watched directories with no name](../../bugs/stalls/a-watched-directory-lost-its-name.md). |
 | A rest after every message | Not built. One mount's serial renames would pay it three times each. |
 | Whole batches answered by one flag, as for owners | It deadlocks until the 2 s are over. So below level 10 each change still has its own message. |
 

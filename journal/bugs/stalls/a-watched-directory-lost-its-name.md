@@ -1,4 +1,4 @@
-# WRIGHT-1: a watched directory held up renames and new owners for 2 s
+# A watched directory held up renames and new owners for 2 s
 
 **Found by** a tester (a model) of [the fix for crowds of renames](../../decisions/speed/news-of-names.md), which caused it. No release had it.
 
