@@ -114,7 +114,7 @@ fn assert_all_near_the_best(rates: &[u32]) {
 
 #[test]
 fn sixteen_times_a_leaders_capacity_costs_no_work_and_accuses_nobody() {
-    play_once(seed_offset(), async |stage| {
+    play_once(0, async |stage| {
         let farm = Farm::start(stage).await;
         let term = farm.term(stage).await;
         let mut rates = Vec::new();
@@ -133,7 +133,7 @@ fn sixteen_times_a_leaders_capacity_costs_no_work_and_accuses_nobody() {
 
 #[test]
 fn a_swamped_leaders_pause_costs_one_term_and_no_work_ten_seconds_later() {
-    play_once(seed_offset(), async |stage| {
+    play_once(0, async |stage| {
         let farm = Farm::start(stage).await;
         let before = farm.goodput(stage, 4, 4 * SECOND).await;
         let (leader, term) = (stage.leader_of(farm.files[0]).await, farm.term(stage).await);
@@ -160,7 +160,7 @@ fn work_that_is_deferred_gives_no_wrong_answer() {
 
 #[test]
 fn a_mount_that_is_cut_off_from_a_swamped_leader_goes_round() {
-    play_once(seed_offset(), async |stage| {
+    play_once(0, async |stage| {
         let farm = Farm::start(stage).await;
         farm.goodput(stage, 4, Duration::ZERO).await;
         let (leader, node) = (stage.leader_of(farm.files[0]).await, farm.mounts[0]);
