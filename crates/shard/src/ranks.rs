@@ -38,10 +38,11 @@ pub fn of_submit(_: Address, submit: &Submit, level: Level) -> Rank {
 }
 
 /// A mount that is cut off cannot learn that the leader is late, so it would not wait for its turn.
-pub fn of_detour(from: Address, Relayed(detour): &Relayed, _: Level) -> Rank {
+pub fn of_detour(from: Address, Relayed(detour): &Relayed, level: Level) -> Rank {
     // The member that passes it on waits no longer than a mount that cannot probe.
     match &detour.request {
-        _ if !detour.is_hedge => Rank::First,
+        // Mounts that cannot probe take detours for load too, and would then keep all others out.
+        _ if !detour.is_hedge && level >= Probe::LEVEL => Rank::First,
         Request::Ask(ask) => of_ask(from, ask, Level::FIRST),
         Request::Submit(submit) => of_submit(from, submit, Level::FIRST),
     }

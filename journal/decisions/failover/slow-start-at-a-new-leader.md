@@ -82,4 +82,4 @@ While a new leader may show some things and not others, a mount's query for the 
 
 **No gain has been shown on separate machines.** The peak was not repeated. [With 1,000 nodes](../../measurements/1000-nodes.md), `shot` collapsed at its frames' shard with and without it, and did 76 tasks a second against 80, on other machines.
 It only moves the limit: one request from each mount must still fit into about a second. Changes, opens and reads are not limited, so a directory that all mounts write to can still swamp its leader.
-The rest of the cure is at the leader, which should serve its peers and timers ahead of mounts, and drop requests that nobody awaits any longer. That changes how every connection is read, and was not built.
+The rest of the cure is at the leader, which should serve its peers and timers ahead of mounts, and drop requests that nobody awaits any longer. That changes how every connection is read, and was [built later](leaders-that-outlast-overload.md).
