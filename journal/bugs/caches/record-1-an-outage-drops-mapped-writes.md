@@ -31,3 +31,6 @@ It also took every `EIO` in a live session for silence. But the shard refuses fo
 Kept bytes take twice their size. Beyond the mount's limit for buffers, a write-back waits for them, unless the node is out of touch, when they only replace the pages that are purged.
 
 **What is left.** If the bytes around many scattered stores are in a chunk that has been lost for good, the stores stay kept, and the file unusable on that node, until the node is stopped. A refusal would have been the better answer there. By reading only.
+
+The wait for room to keep has no limit (`await_room_to_keep`). A tester (a model) took one shard's majority away while a job synced over 160 MiB of scattered pages there. The held write-backs filled the kernel's 8,192 background slots.
+So that mount's cold reads and `msync` on healthy shards waited for all 61 s of the outage, in three runs of three. Before this fix they waited 5 s. An `msync` of over 128 MiB does not give up either. No data was lost.
