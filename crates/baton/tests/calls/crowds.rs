@@ -90,9 +90,9 @@ fn assert_linear<T: Sync>(make: fn(&Path), prepare: fn(&Task) -> T, call: fn(&Ta
             let callers = Vec::from_iter(tasks.iter().zip(&prepared).map(spawn));
             callers.into_iter().map(|it| it.join().unwrap()).sum()
         });
-        // Not all of that time was spent on one request, so the few keep theirs.
+        // Not all of that time was spent on one request, so the few keep theirs. And slowness must not excuse a square.
         let total = requests(&cluster) - before;
-        if count == FEW { total } else { total.saturating_sub(repeats) }
+        if count == FEW { total } else { total - repeats.min(total / 4) }
     };
     let (few, many) = (cost(FEW), cost(MANY));
     println!("from {few} requests to {many}");

@@ -262,6 +262,10 @@ fn fsync_close_and_unlock_report_a_foreign_read_into_a_purged_page() {
         target.purge();
         read.finish();
         assert_eio(call(&target.file));
+        // It hears once of the other node's loss. After one of its own, every call would fail.
+        assert_eio(elsewhere.sync_all());
+        elsewhere.sync_all().unwrap();
+        elsewhere.write_all_at(b"x", BESIDE).unwrap();
         elsewhere.sync_all().unwrap();
     }
     assert!(bystander.mapping.sync().is_ok() && bystander.has_mark());
