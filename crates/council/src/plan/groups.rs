@@ -1,6 +1,6 @@
 //! Places the voters and leaders of Raft groups.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_wire::{
     ReplicaId, ShardId,
@@ -100,11 +100,12 @@ impl Layout<'_> {
         let mut order: Vec<_> = self.serving().collect();
         order.sort_by_key(|&at| self.sites[at].leads);
         let most = order.last().map_or(0, |&at| self.sites[at].leads);
+        let mut dead_ends = BTreeSet::new();
         for to in order {
             if budget == 0 || self.sites[to].leads + 2 > most {
                 break;
             }
-            let chain = self.handovers_towards(to);
+            let chain = self.handovers_towards(to, &mut dead_ends);
             budget = budget.saturating_sub(chain.len());
             chain.into_iter().for_each(|(shard, to)| self.prefer(shard, to));
         }
@@ -112,13 +113,19 @@ impl Layout<'_> {
 
     /// The shortest chain of handovers that gives this node a shard at the expense of one that
     /// leads at least two more. It is empty if there is none.
-    fn handovers_towards(&self, start: At) -> Vec<(ShardId, At)> {
+    ///
+    /// No chain for a node that leads as many or more passes through those that such a search has reached. So they
+    /// join the `dead_ends`, or each node of a nearly even cluster would search all of it.
+    fn handovers_towards(&self, start: At, dead_ends: &mut BTreeSet<At>) -> Vec<(ShardId, At)> {
         let mut gives = BTreeMap::<At, (ShardId, At)>::new();
         let mut queue = VecDeque::from([start]);
         while let Some(to) = queue.pop_front() {
+            #[cfg(test)]
+            super::tests::NODES_SEARCHED.with(|it| it.update(|count| count + 1));
             for &shard in &self.sites[to].shards {
                 let Some(from) = self.leader_of(shard) else { continue };
                 if from == start
+                    || dead_ends.contains(&from)
                     || gives.contains_key(&from)
                     || self.moved_groups.contains(&GroupId::Shard(shard))
                     || !self.fit_to_lead(shard).contains(&to)
@@ -133,6 +140,7 @@ impl Layout<'_> {
                 queue.push_back(from);
             }
         }
+        dead_ends.extend(gives.into_keys().chain([start]));
         Vec::new()
     }
 

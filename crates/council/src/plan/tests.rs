@@ -1,6 +1,9 @@
 //! The planner and the log together, with shards and stores that do as the map says.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use baton_consensus::Machine;
 use baton_wire::{
@@ -19,6 +22,11 @@ use crate::{
 };
 
 const TERABYTE: u64 = 1 << 40;
+
+thread_local! {
+    /// By the searches for handovers.
+    pub(super) static NODES_SEARCHED: Cell<usize> = const { Cell::new(0) };
+}
 
 #[derive(Default)]
 struct Model {
@@ -684,4 +692,27 @@ fn dozens_of_nodes_that_are_late_are_marked_silent_only_once_no_others_are_start
     }
     model.report();
     assert_eq!(silent(&model), 40);
+}
+
+/// At 1,000 nodes the square took longer than an election, so no council's leader lived to log its plan.
+#[test]
+fn relieving_one_busy_leader_does_not_have_every_node_search_the_cluster() {
+    const NODES: usize = 200;
+    let mut model = Model::found(NODES as u32, 0);
+    let (map, busy) = (model.map(), NodeId(0));
+    let others = map.shards.iter().filter(|(_, info)| {
+        info.preferred != Some(busy) && info.seats.members.iter().any(|it| it.node == busy)
+    });
+    let steps = Vec::from_iter(others.take(2).map(|(shard, _)| Step::Prefer(*shard, busy)));
+    model.log(Command::Plan(steps)).unwrap();
+    let most_led = |model: &Model| {
+        let mut leads = BTreeMap::<_, usize>::new();
+        model.map().shards.values().for_each(|it| *leads.entry(it.preferred).or_default() += 1);
+        leads.into_values().max()
+    };
+    assert_eq!(most_led(&model), Some(3));
+    NODES_SEARCHED.set(0);
+    model.run(1);
+    assert_eq!(most_led(&model), Some(1));
+    assert!(NODES_SEARCHED.get() < 5 * NODES, "it searched {} nodes", NODES_SEARCHED.get());
 }
