@@ -39,8 +39,6 @@ const RESERVE_PER_INODE: u64 = 64 << 10;
 /// One entry writes at most this share of the smallest reserve beyond what it carries, up to a limit.
 const STEP_SHARE: u64 = 16;
 const STEP_MAX: u64 = 1 << 20;
-/// With fewer than this many reserves free, the disk is watched closely and space is given back.
-const TIGHT_BELOW: u64 = 4;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const MEASURE_TIGHT_EVERY: Duration = Duration::from_millis(100);
 /// For a second after a tight disk has lost room. The shards grow until one measure has shown that nodes
@@ -134,8 +132,8 @@ impl Room {
                 continue;
             };
             let reserve = reserve(total);
-            let is_tight = free < reserve * TIGHT_BELOW;
             let floor = reserve / 2;
+            let is_tight = baton_consensus::Room::is_tight_at(free, floor);
             let groups_here = groups_of(host.node(), &self.map.get()).count().max(1) as u64;
             self.spare.set(free.saturating_sub(reserve) / groups_here);
             self.is_below_floor.set(free < floor);

@@ -31,6 +31,8 @@ const BALLAST_CREDIT_MAX: u64 = 16 << 20;
 /// A store that is needed may owe this share of what is left. The pages that one checkpoint replaces
 /// are of no use to the next, and a key may cost a branch and a neighbour as well as its leaf.
 const CREDIT_SHARE: u64 = 4;
+/// With fewer than this many floors free, a disk is tight.
+const TIGHT_BELOW: u64 = 8;
 /// On a tight disk, a snapshot that is being sent may cost this share of the free space.
 const VIEW_SHARE: u64 = 4;
 
@@ -55,6 +57,10 @@ impl Default for Room {
 }
 
 impl Room {
+    pub fn is_tight_at(free: u64, floor: u64) -> bool {
+        free < floor * TIGHT_BELOW
+    }
+
     /// What a node that is needed must have left, free or in its ballast, for checkpoints alone.
     pub fn working_space(&self) -> u64 {
         self.floor.min(BALLAST_CREDIT_MAX)
@@ -158,7 +164,9 @@ impl Store {
         let most = Cell::new(0);
         let is_too_much = |room: Room| {
             most.update(|most: u64| most.max(room.free));
-            room.is_tight && room.free < most.get() - most.get() / VIEW_SHARE
+            // A few checkpoints can use up a disk that was not tight when the role last measured.
+            let is_tight = room.is_tight || Room::is_tight_at(room.free, room.floor);
+            is_tight && room.free < most.get() - most.get() / VIEW_SHARE
         };
         self.checkpoint_finished.until(|| is_too_much(self.room.get())).await;
         // The pages are free only after the first.
