@@ -12,3 +12,7 @@ They were written before any machine was started. One machine cannot answer them
 The smallest cluster for these has five nodes on each machine of five cores: 200 machines, and then 80 of them.
 
 After the first run we added one, for six machines: why does the frame take 47 ms, when its round trips come to 14? What do their bare links and disks take?
+
+## Restarting all
+
+The results follow.
