@@ -71,7 +71,7 @@ The tester's other three cases, at 44 mounts with a sixteenth of a core for each
 
 ## What stands in the way
 
-- **At 400 nodes it is still slow.** In one run on 80 machines, before the shared lock, 400 renames took 19.3 s (median 11.7 s, two failed), removals 5.4 s and moves 19.2 s. One machine had 70% of its time stolen, and another was cut off during the renames.
+- **At 400 nodes it can still be slow.** [On quiet machines](../../measurements/overload-at-full-size.md#crowds) it later took 0.2 to 2 s. In one run on 80 machines, before the shared lock, 400 renames took 19.3 s (median 11.7 s, two failed), removals 5.4 s and moves 19.2 s. One machine had 70% of its time stolen, and another was cut off during the renames.
   The cause was not measured. By reading, directories spread over hundreds of shards, so each leader has about one change and nothing to batch. Each leader's work is linear, but the cluster sends 160,000 messages for each of a rename's three pushes, many on new connections.
   A rename that lasts over a second also renews its notice to all. Two things to try are to push through the parent's leader, and to leave a mount that has pruned the directory out of the later pushes.
 - **The last row is a square, by the argument above.** So is any crowd before Linux 6.18, or whose kernels keep a name below each directory that no cached listing shows, such as an absent one.
