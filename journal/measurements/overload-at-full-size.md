@@ -152,6 +152,22 @@ It ran on five nodes of one machine, while all 400 ran `shot`. One of the five w
 Every promise was kept in 804,188 calls, and `shot` had no failed call in 11,649 tasks. The victims' files waited up to 10.5 s. Other files waited up to 4.1 s, which **misses** the target of 4.
 Our time limit ended a first run before its verdict. The checker did not run beside the other figures here.
 
+## What it costs eight mounts
+
+Eight nodes on one quiet machine of 32 cores, with no delay, in three alternating runs of release builds. *After* is the commit "Record overload and the main job at 400 and 1,000 nodes". No call failed.
+`shot` ran with `--fsync --rate 4 --warmup 10 --seconds 25`, and the others flat out with `--fsync --scale 0.3 --warmup 1 --seconds 4`.
+
+| | Before | After |
+|---|---|---|
+| `shot`: median, ms | 75, 63, 69 | 61, 65, 62 |
+| its p99 | 283, 97, 114 | 103, 117, 114 |
+| `render`, a second | 289, 265, 250 | 262, 267, 269 |
+| `append` | 2,007, 1,892, 1,916 | 2,661, 2,736, 2,674 |
+| `locks` | 354, 339, 322 | 502, 521, 461 |
+| its p99, ms | 111, 152, 118 | 107, 97, **410** |
+
+So the main job shows neither a gain nor a loss there.
+
 ## What stands in the way
 
 - **The p99 at 400 nodes.** A task's writes take 14 or more round trips, 56 ms, where the limit counts 11. Its reads take 54 ms where a local directory takes 13: about 750 requests from the kernel, and the files that the publisher has just changed.
