@@ -80,3 +80,9 @@ The last two were meant to be within 4 s. The target for the lock is 100.
 - **SQLite in WAL mode** sends its page of shared memory from node to node in a loop of retries: 459 yields and 985 changes for 14 inserts. Refreshes were 8% of its messages, and are 3%. Use it on one node at a time.
 - **A request that waits is repeated every 300 ms,** and each tick refreshes the watchers that are behind. Both grow with the mounts times the time taken. At 400 mounts they are 1,300 and 800 messages a second.
 - **A turn at a lock is three round trips and a disk's sync,** and at 400 machines those round trips are 9 or 10 ms of the 13. Less takes a write that returns before it is saved, or a lock that passes from mount to mount with no leader.
+
+## The guard is looser than the rule
+
+`assert_linear`, in the `calls` suite, takes one request off the larger crowd's count for each 300 ms of a call, up to a quarter of that count. It infers repeats from time, and does not count them.
+A reviewer (a model) found it weaker than the test that it replaced: four times the mounts can cost 8.3 times the requests, not 6.25. A pure square still fails.
+The mend is to count real repeats and take them off both crowds. It has not been made.
